@@ -20,9 +20,9 @@
     <module>json</module>
     <module>server</module>
     <module>backup</module>
-    <module>emulator</module>
-    <module>harness</module>
-    <module>testkit</module>
+    <module>tools/emulator</module>
+    <module>tools/harness</module>
+    <module>tools/testkit</module>
     <module>cli</module>
     <module>acceptance</module>
   </modules>

@@ -37,6 +37,10 @@ class ArchitectureTest {
           "base",
           "network",
           "store",
+          "time",
+          "page",
+          "tree",
+          "requestid",
           "state",
           "quarantine",
           "execution",
@@ -44,6 +48,8 @@ class ArchitectureTest {
           "stream",
           "log",
           "head",
+          "peer",
+          "health",
           "membership",
           "fsck",
           "routing",
@@ -52,7 +58,8 @@ class ArchitectureTest {
           "engine");
 
   /** The packages with threads and sockets, which continue that order. */
-  private static final List<String> ADAPTER_PACKAGES = List.of("runtime", "direct", "embedded");
+  private static final List<String> ADAPTER_PACKAGES =
+      List.of("loop", "http", "s3", "bucket", "tcp", "direct", "embedded");
 
   private static final Set<String> NONDETERMINISTIC_MEMBERS =
       Set.of(

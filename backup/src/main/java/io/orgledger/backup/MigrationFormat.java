@@ -30,7 +30,7 @@ final class MigrationFormat {
   private final Totals totals;
   private final Set<String> entryNames = new HashSet<>();
   private long contentHash;
-  private long spellingHash;
+  private long lexicalFormHash;
   private @Nullable Long nextInvoiceNumber;
 
   MigrationFormat(ImportTransaction transaction, Totals totals) {
@@ -84,8 +84,8 @@ final class MigrationFormat {
     }
     // The default hash covers the stored jobs, which depend on the time of the import.
     contentHash += line.computeContentHash();
-    spellingHash += SpellingHash.hashLine(part.json());
-    transaction.setContentHash(contentHash + spellingHash);
+    lexicalFormHash += LexicalFormHash.hashLine(part.json());
+    transaction.setContentHash(contentHash + lexicalFormHash);
     transaction.setPreviousContentHash(contentHash);
   }
 

@@ -2,7 +2,7 @@ package io.orgledger.cli;
 
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Exporter;
-import io.orgledger.internal.runtime.Bucket;
+import io.orgledger.internal.bucket.Bucket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

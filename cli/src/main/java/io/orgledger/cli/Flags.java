@@ -1,6 +1,6 @@
 package io.orgledger.cli;
 
-import io.orgledger.internal.runtime.Transport;
+import io.orgledger.internal.tcp.Transport;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,18 +15,18 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses and checks flag values. */
-final class Flags {
+public final class Flags {
   private Flags() {}
 
   /** Reports a usage error unless {@code condition} holds. */
-  static void checkUsage(CommandSpec spec, boolean condition, String message) {
+  public static void checkUsage(CommandSpec spec, boolean condition, String message) {
     if (!condition) {
       throw new ParameterException(spec.commandLine(), message);
     }
   }
 
   /** Reports a usage error if the numeric flag has a value outside the inclusive range. */
-  static void checkRange(CommandSpec spec, String flag, long minimum, long maximum) {
+  public static void checkRange(CommandSpec spec, String flag, long minimum, long maximum) {
     Number value = spec.findOption(flag).getValue();
     checkUsage(
         spec,
@@ -34,7 +34,7 @@ final class Flags {
         flag + " must be " + minimum + " to " + maximum + ", got " + value);
   }
 
-  static void checkReplicaUrls(CommandSpec spec, List<URI> replicaUrls) {
+  public static void checkReplicaUrls(CommandSpec spec, List<URI> replicaUrls) {
     for (URI url : replicaUrls) {
       checkUsage(
           spec,
@@ -44,13 +44,13 @@ final class Flags {
   }
 
   /** Parses and resolves the value of {@code flag}, or throws IllegalArgumentException. */
-  static InetSocketAddress parseListenAddress(String flag, String address) {
+  public static InetSocketAddress parseListenAddress(String flag, String address) {
     SocketAddress parsed = Transport.parseAddress(flag, address);
     return new InetSocketAddress(parsed.host(), parsed.port());
   }
 
   /** Returns the value of {@code parser}, and reports its refusal as a usage error. */
-  static <T> T parseValue(CommandSpec spec, Supplier<T> parser) {
+  public static <T> T parseValue(CommandSpec spec, Supplier<T> parser) {
     try {
       return parser.get();
     } catch (IllegalArgumentException e) {
@@ -59,7 +59,7 @@ final class Flags {
   }
 
   /** Parses whole seconds: {@code 90}, {@code 90s}, {@code 5m} or {@code 1h}. */
-  static final class SecondsConverter implements ITypeConverter<Duration> {
+  public static final class SecondsConverter implements ITypeConverter<Duration> {
     private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})([smh]?)");
 
     @Override

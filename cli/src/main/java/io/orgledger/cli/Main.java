@@ -2,6 +2,14 @@ package io.orgledger.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orgledger.cli.tools.BenchCommand;
+import io.orgledger.cli.tools.ChaosCommand;
+import io.orgledger.cli.tools.CheckCommand;
+import io.orgledger.cli.tools.ClusterCommand;
+import io.orgledger.cli.tools.DemoCommand;
+import io.orgledger.cli.tools.ModelCommand;
+import io.orgledger.cli.tools.SimulateCommand;
+import io.orgledger.cli.tools.StoreCommand;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;

@@ -10,7 +10,7 @@ import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
-import io.orgledger.internal.runtime.MemberAddresses;
+import io.orgledger.internal.bucket.MemberAddresses;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashSet;

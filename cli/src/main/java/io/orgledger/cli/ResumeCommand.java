@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.client.OrgledgerClient;
-import io.orgledger.internal.runtime.MemberAddresses;
+import io.orgledger.internal.bucket.MemberAddresses;
 import io.orgledger.ledger.value.Identifiers;
 import java.io.IOException;
 import java.net.URI;

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The flags that locate the store, for use as a {@code @Mixin}. */
-final class StoreOptions {
+public final class StoreOptions {
   @Option(
       names = "--store",
       split = ",",
@@ -56,18 +56,18 @@ final class StoreOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  boolean isGiven() {
+  public boolean isGiven() {
     return !urls.isEmpty() || !endpoints.isEmpty();
   }
 
   /** Returns the location, or reports a usage error if the flags are missing or invalid. */
-  StoreLocation getLocation() {
+  public StoreLocation getLocation() {
     Flags.checkUsage(spec, !urls.isEmpty(), "--store s3://BUCKET/PREFIX is required");
     return Flags.parseValue(spec, this::buildLocation);
   }
 
   /** Changes the default of {@code --instance-metadata}, for commands that are test tools. */
-  void disableInstanceMetadata() {
+  public void disableInstanceMetadata() {
     instanceMetadataEnabled = Boolean.TRUE.equals(instanceMetadataEnabled);
   }
 

@@ -18,7 +18,7 @@ import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.api.Transaction;
-import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.page.StateSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

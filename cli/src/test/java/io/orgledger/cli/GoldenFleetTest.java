@@ -12,7 +12,7 @@ import io.orgledger.api.Replica;
 import io.orgledger.cli.FleetRecording.Exchange;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
-import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.ledger.Ledger;

@@ -8,7 +8,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.tcp.ClientAccess;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Query;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.tcp.ClientAccess;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

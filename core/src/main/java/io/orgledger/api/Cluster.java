@@ -1,8 +1,8 @@
 package io.orgledger.api;
 
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.runtime.Bucket;
-import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.loop.EventLoop;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.internal.embedded.NetworkedEnvironment;
 import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.tcp.ClientAccess;
 import org.junit.jupiter.api.Test;
 
 /** No command is taken for another name or version. */

@@ -7,7 +7,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.Environment;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
-import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.loop.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.embedded.EmbeddedReplica;
-import io.orgledger.internal.runtime.ServerTls;
+import io.orgledger.internal.tcp.ServerTls;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
 import io.orgledger.server.http.BodyWorkers;

@@ -1,6 +1,6 @@
 package io.orgledger.server;
 
-import io.orgledger.internal.runtime.ClientAccess;
+import io.orgledger.internal.tcp.ClientAccess;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

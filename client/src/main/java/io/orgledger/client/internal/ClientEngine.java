@@ -1,7 +1,7 @@
 package io.orgledger.client.internal;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.runtime.ResultCallbacks;
+import io.orgledger.internal.loop.ResultCallbacks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,8 +1,8 @@
 package io.orgledger.client.internal;
 
 import io.orgledger.internal.proto.ReplicaFrame;
-import io.orgledger.internal.runtime.Connection;
-import io.orgledger.internal.runtime.FrameChannel;
+import io.orgledger.internal.tcp.Connection;
+import io.orgledger.internal.tcp.FrameChannel;
 
 /** Opens the connections of a client. */
 public interface Connector {

@@ -3,7 +3,7 @@ package io.orgledger.client.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.proto.Request;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +17,6 @@ class CallTest {
       call.startAttempt(attemptId, 0);
     }
 
-    assertThat(call.finishAttempt(Refusals.TOO_MANY_KEYS)).isEqualTo(attemptCount == 1);
+    assertThat(call.finishAttempt(ErrorResponses.TOO_MANY_KEYS)).isEqualTo(attemptCount == 1);
   }
 }

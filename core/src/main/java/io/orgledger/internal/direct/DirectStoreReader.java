@@ -7,7 +7,7 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.StoreReader;
-import io.orgledger.internal.execution.Containment;
+import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.execution.Messages;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class DirectStoreReader implements StoreReader {
   private final StoreWorkers workers;
 
-  private final @Nullable Containment containment;
+  private final @Nullable InvocationInterceptor interceptor;
 
   private final @Nullable LongSupplier clock;
 
@@ -28,13 +28,15 @@ public final class DirectStoreReader implements StoreReader {
   }
 
   /**
-   * Creates a reader; {@code containment} and {@code clock} are those of the replica whose thread
+   * Creates a reader; {@code interceptor} and {@code clock} are those of the replica whose thread
    * it uses.
    */
   public DirectStoreReader(
-      StoreWorkers workers, @Nullable Containment containment, @Nullable LongSupplier clock) {
+      StoreWorkers workers,
+      @Nullable InvocationInterceptor interceptor,
+      @Nullable LongSupplier clock) {
     this.clock = clock;
-    this.containment = containment;
+    this.interceptor = interceptor;
     this.workers = workers;
   }
 
@@ -48,9 +50,9 @@ public final class DirectStoreReader implements StoreReader {
           }
           stored.read(
               (view, pins) ->
-                  containment == null
+                  interceptor == null
                       ? runQuery(query, input, view, stored.round)
-                      : containment.runStoreQuery(
+                      : interceptor.runStoreQuery(
                           key, query.getName(), () -> runQuery(query, input, view, stored.round)),
               operation::complete);
         });

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.execution.ImportedState;
-import io.orgledger.internal.state.StoredRequest;
+import io.orgledger.internal.page.StoredRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -3,8 +3,8 @@ package io.orgledger.internal.direct;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.runtime.Bucket;
-import io.orgledger.internal.runtime.PeerKeys;
+import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.tcp.PeerKeys;
 
 /**
  * Marks a cluster as restored, by making its new keys start above every round that another cluster

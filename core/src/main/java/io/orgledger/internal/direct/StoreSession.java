@@ -4,12 +4,12 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.log.LogReaderCache;
-import io.orgledger.internal.state.ClockSupportCheck;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.state.PagedStateStore;
-import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.PacedStore;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.time.ClockSupportCheck;
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 

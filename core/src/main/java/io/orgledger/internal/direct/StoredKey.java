@@ -2,9 +2,10 @@ package io.orgledger.internal.direct;
 
 import io.orgledger.internal.execution.StateReader;
 import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -204,11 +205,10 @@ final class StoredKey {
     pins.abandonLoadsWhen(() -> !reading.operation.isActive());
     state.loadPages(
         pins,
-        result ->
-            finishLoad(result instanceof KeyState.PageFailure failure ? failure : null, onLoaded));
+        result -> finishLoad(result instanceof PageFailure failure ? failure : null, onLoaded));
   }
 
-  private void finishLoad(KeyState.@Nullable PageFailure failure, Runnable onLoaded) {
+  private void finishLoad(@Nullable PageFailure failure, Runnable onLoaded) {
     if (!reading.operation.isActive()) {
       return;
     }

@@ -3,7 +3,7 @@ package io.orgledger.internal.embedded;
 import io.orgledger.api.Application;
 import io.orgledger.api.Command;
 import io.orgledger.api.Pauses;
-import io.orgledger.internal.runtime.Bucket;
+import io.orgledger.internal.bucket.Bucket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;

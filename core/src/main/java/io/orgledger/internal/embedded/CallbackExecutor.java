@@ -1,8 +1,8 @@
 package io.orgledger.internal.embedded;
 
-import io.orgledger.internal.runtime.CallbackDispatcher;
-import io.orgledger.internal.runtime.Callbacks;
-import io.orgledger.internal.runtime.NonBlockingExecutor;
+import io.orgledger.internal.loop.CallbackDispatcher;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.NonBlockingExecutor;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

@@ -7,13 +7,13 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.ApplicationRunner;
-import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.membership.MembershipSettings;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreMonitor;
 import java.util.concurrent.Executor;
@@ -25,7 +25,7 @@ public final class EngineFactory {
   private final StoreMonitor store;
   private final Network network;
   private final Metrics metrics;
-  private final Containment containment;
+  private final InvocationInterceptor interceptor;
   private final ExecutionClock clock;
 
   public EngineFactory(Scheduler scheduler, ObjectStore store, Network network, Metrics metrics) {
@@ -34,7 +34,7 @@ public final class EngineFactory {
     this.network = network;
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);
-    containment = Containment.create(scheduler, store, metrics);
+    interceptor = InvocationInterceptor.create(scheduler, store, metrics);
     clock = new ExecutionClock(scheduler, store::getClockMillis);
   }
 
@@ -43,8 +43,8 @@ public final class EngineFactory {
   }
 
   /** Returns that of the engine. The caller starts its quarantine. */
-  public Containment getContainment() {
-    return containment;
+  public InvocationInterceptor getInterceptor() {
+    return interceptor;
   }
 
   public Membership createMembership(MembershipSettings settings) {
@@ -66,7 +66,7 @@ public final class EngineFactory {
         new ApplicationRunner(
             application,
             scheduler,
-            containment,
+            interceptor,
             metrics,
             handlerExecutors,
             clock,

@@ -7,12 +7,12 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.proto.QuarantineEntry;
+import io.orgledger.internal.quarantine.Invocation;
 import io.orgledger.internal.quarantine.QuarantineObject;
 import io.orgledger.internal.quarantine.QuarantineTable;
-import io.orgledger.internal.quarantine.Run;
-import io.orgledger.internal.runtime.Callbacks;
-import io.orgledger.internal.runtime.EventLoop;
 import io.orgledger.internal.store.ObjectStore;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -87,7 +87,7 @@ final class QuarantineRecorder {
   }
 
   /** Starts to store an entry whose reason is that {@code run} had {@code effect}. */
-  QuarantineEntry addEntry(Run run, String effect, Throwable stack) {
+  QuarantineEntry addEntry(Invocation run, String effect, Throwable stack) {
     QuarantineEntry entry = newEntry(run, effect, stack).build();
     submitTask(() -> applyChange(quarantine -> quarantine.addEntry(entry)));
     executor.execute(
@@ -108,7 +108,7 @@ final class QuarantineRecorder {
    * @param input that of the request that caused {@code run}, if any
    */
   Runnable addProvisionalEntry(
-      Run run, @Nullable ByteString input, String effect, Throwable stack) {
+      Invocation run, @Nullable ByteString input, String effect, Throwable stack) {
     QuarantineEntry entry =
         newEntry(run, effect, stack)
             .setProvisionalProcessId(processId)
@@ -152,7 +152,7 @@ final class QuarantineRecorder {
     lastChange.copy().completeOnTimeout(null, FINAL_WAIT_SECONDS, SECONDS).join();
   }
 
-  private QuarantineEntry.Builder newEntry(Run run, String effect, Throwable stack) {
+  private QuarantineEntry.Builder newEntry(Invocation run, String effect, Throwable stack) {
     return QuarantineEntry.newBuilder()
         .setKey(run.key())
         .setOperation(run.operation())

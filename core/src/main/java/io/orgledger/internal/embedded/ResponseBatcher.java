@@ -1,9 +1,9 @@
 package io.orgledger.internal.embedded;
 
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.runtime.Callbacks;
-import io.orgledger.internal.runtime.ResultCallbacks;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -16,13 +16,13 @@ import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
-import io.orgledger.internal.execution.Containment;
 import io.orgledger.internal.execution.ExecutionClock;
-import io.orgledger.internal.membership.MembershipSettings;
-import io.orgledger.internal.runtime.Callbacks;
-import io.orgledger.internal.runtime.EventLoop;
-import io.orgledger.internal.runtime.PendingFutures;
-import io.orgledger.internal.runtime.ResultCallbacks;
+import io.orgledger.internal.execution.InvocationInterceptor;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.loop.PendingFutures;
+import io.orgledger.internal.loop.ResultCallbacks;
+import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
@@ -95,7 +95,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     this.callbackExecutor = callbackExecutor;
     inspections = new PendingFutures(callbackExecutor);
     loop = environment.createLoop(error -> fail("internal error: " + error, error));
-    Containment containment;
+    InvocationInterceptor interceptor;
     try {
       adapters =
           new AdapterOpener(() -> environment.openAdapters(loop, metrics, memory))
@@ -115,13 +115,13 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
               settings.engine(),
               memory);
       engine.setFirstRound(firstRound);
-      containment = factory.getContainment();
+      interceptor = factory.getInterceptor();
       clock = factory.getClock();
       quarantine =
           new QuarantineRecorder(
-              settings.name(), loop, containment.quarantine(), adapters.openSeparateStore());
+              settings.name(), loop, interceptor.quarantine(), adapters.openSeparateStore());
       long commandTimeoutNanos = settings.commandTimeout().toNanos();
-      var runs = new RunSupervisor(containment.guard(), quarantine, commandTimeoutNanos);
+      var runs = new InvocationSupervisor(interceptor.guard(), quarantine, commandTimeoutNanos);
       watchdog = new Watchdog(loop, runs, commandTimeoutNanos, metrics, this);
       pausedImports = new PausedImportMonitor(metrics);
     } catch (RuntimeException e) {
@@ -138,7 +138,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
             memory.getAccount("store_scans", MemoryBudget.Priority.BACKGROUND));
     storeReader =
         new DirectStoreReader(
-            new StoreWorkers(List.of(storeWorker), () -> {}), containment, clock::getMillis);
+            new StoreWorkers(List.of(storeWorker), () -> {}), interceptor, clock::getMillis);
   }
 
   /** Blocks until the engine serves. */

@@ -1,7 +1,7 @@
 package io.orgledger.internal.embedded;
 
 import com.sun.management.ThreadMXBean;
-import io.orgledger.internal.quarantine.RunAccountant.ThreadUsage;
+import io.orgledger.internal.quarantine.InvocationCostSampler.ThreadUsage;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 

@@ -1,12 +1,12 @@
 package io.orgledger.internal.embedded;
 
-import static io.orgledger.internal.quarantine.RunAccountant.SAMPLE_INTERVAL_NANOS;
+import static io.orgledger.internal.quarantine.InvocationCostSampler.SAMPLE_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.runtime.Callbacks;
-import io.orgledger.internal.runtime.EventLoop;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class Watchdog {
   private static final long HANG_NANOS = SECONDS.toNanos(10);
 
   private final EventLoop loop;
-  private final RunSupervisor runs;
+  private final InvocationSupervisor runs;
   private final Listener listener;
   private final long hangSampleCount;
   private final Metrics.Counter stallCount;
@@ -51,7 +51,7 @@ final class Watchdog {
 
   Watchdog(
       EventLoop loop,
-      RunSupervisor runs,
+      InvocationSupervisor runs,
       long commandTimeoutNanos,
       Metrics metrics,
       Listener listener) {

@@ -3,7 +3,7 @@ package io.orgledger.internal.engine;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
-import io.orgledger.internal.state.StateSettings;
+import io.orgledger.internal.page.StateSettings;
 
 /**
  * The settings of a {@link LogEngine}.

@@ -9,8 +9,8 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.key.RoundHistory;
+import io.orgledger.internal.log.FencedUploadStore;
 import io.orgledger.internal.log.LogWriter;
-import io.orgledger.internal.log.UploadGate;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -25,7 +25,6 @@ import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.routing.Router;
-import io.orgledger.internal.state.ClusterClock;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -35,7 +34,8 @@ import io.orgledger.internal.store.StoreScheduler.Priority;
 import io.orgledger.internal.stream.SlotScan;
 import io.orgledger.internal.stream.StreamPeers;
 import io.orgledger.internal.stream.StreamService;
-import io.orgledger.internal.transfer.KeyMover;
+import io.orgledger.internal.time.ClusterClock;
+import io.orgledger.internal.transfer.TransferCoordinator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -84,8 +84,8 @@ public final class LogEngine implements Engine {
   private final WriteSizeLimit writeSizeLimit;
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
-  private final BiFunction<LogWriter, KeyTable, KeyMover> moverFactory;
-  private final UploadGate uploads;
+  private final BiFunction<LogWriter, KeyTable, TransferCoordinator> moverFactory;
+  private final FencedUploadStore uploads;
   private final StoreScheduler stores;
   private final StreamService streams;
   private final Metrics metrics;
@@ -104,7 +104,7 @@ public final class LogEngine implements Engine {
   private boolean hasServed;
   private boolean leaving;
 
-  private record OpenLog(LogWriter writer, KeyTable keys, KeyMover mover) {}
+  private record OpenLog(LogWriter writer, KeyTable keys, TransferCoordinator mover) {}
 
   private record MembershipPeers(Membership membership) implements StreamPeers {
     @Override
@@ -135,7 +135,7 @@ public final class LogEngine implements Engine {
     deliveries = runner.getDeliveries();
     quarantine = runner.getQuarantine();
     metrics.setMemoryBudget(memory);
-    uploads = new UploadGate(store, scheduler);
+    uploads = new FencedUploadStore(store, scheduler);
     stores = new StoreScheduler(uploads, scheduler, metrics);
     streams =
         new StreamService(
@@ -178,7 +178,7 @@ public final class LogEngine implements Engine {
             metrics);
     moverFactory =
         (writer, keys) ->
-            new KeyMover(
+            new TransferCoordinator(
                 writer,
                 keys,
                 scheduler,
@@ -414,7 +414,7 @@ public final class LogEngine implements Engine {
       uploads.setLog(writer);
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
-      KeyMover mover = moverFactory.apply(writer, keys);
+      TransferCoordinator mover = moverFactory.apply(writer, keys);
       current = new OpenLog(writer, keys, mover);
       writer.commitRoot(
           () -> {
@@ -425,7 +425,7 @@ public final class LogEngine implements Engine {
           });
     }
 
-    private void startServing(KeyMover mover) {
+    private void startServing(TransferCoordinator mover) {
       serving = true;
       // No change of the view reports a member that failed while this log was being opened.
       quarantine.onMemberFailed();

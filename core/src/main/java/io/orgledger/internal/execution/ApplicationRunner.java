@@ -8,12 +8,12 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -25,7 +25,7 @@ public final class ApplicationRunner implements OperationRunner {
   private final RequestRunner requests;
   private final DueWorkRunner dueWork;
   private final OutboxDispatcher dispatcher;
-  private final Containment containment;
+  private final InvocationInterceptor interceptor;
   private final ExecutionClock clock;
 
   /**
@@ -37,20 +37,20 @@ public final class ApplicationRunner implements OperationRunner {
   public ApplicationRunner(
       Application application,
       Scheduler scheduler,
-      Containment containment,
+      InvocationInterceptor interceptor,
       Metrics metrics,
       Supplier<Executor> handlerExecutors,
       ExecutionClock clock,
       MemoryBudget memory,
       ExecutionSettings settings) {
-    this.containment = containment;
+    this.interceptor = interceptor;
     this.clock = clock;
     var commands =
         new OperationTable<StateTransaction>(
-            scheduler, containment, metrics, settings.slowCommandNanos());
+            scheduler, interceptor, metrics, settings.slowCommandNanos());
     var queries =
         new OperationTable<StateReader>(
-            scheduler, containment, metrics, settings.slowCommandNanos());
+            scheduler, interceptor, metrics, settings.slowCommandNanos());
     var unsupportedWork = new UnsupportedWork(scheduler, metrics);
     var timers =
         new TimerRunner(
@@ -59,7 +59,7 @@ public final class ApplicationRunner implements OperationRunner {
             unsupportedWork,
             metrics);
     var outboxes =
-        new OutboxTransitions(application.getOutboxes(), containment, unsupportedWork, metrics);
+        new OutboxTransitions(application.getOutboxes(), interceptor, unsupportedWork, metrics);
     Map<String, OutboxDispatcher.Lane> lanes = new LinkedHashMap<>();
     for (var binding : application.getOutboxes()) {
       lanes.computeIfAbsent(
@@ -67,7 +67,7 @@ public final class ApplicationRunner implements OperationRunner {
           name -> {
             var account = memory.getAccount("outbox_" + name, MemoryBudget.Priority.BACKGROUND);
             return new OutboxDispatcher.Lane(
-                new DeliverySlots(scheduler, account, settings.maxConcurrentDeliveries()),
+                new DeliveryPermits(scheduler, account, settings.maxConcurrentDeliveries()),
                 handlerExecutors.get());
           });
     }
@@ -83,7 +83,7 @@ public final class ApplicationRunner implements OperationRunner {
             settings.isRestored(),
             commands,
             queries,
-            new RenamedCommands(application.getCommands(), containment));
+            new RenamedCommands(application.getCommands(), interceptor));
     dueWork =
         new DueWorkRunner(
             scheduler,
@@ -112,13 +112,13 @@ public final class ApplicationRunner implements OperationRunner {
 
   @Override
   public QuarantineTable getQuarantine() {
-    return containment.quarantine();
+    return interceptor.quarantine();
   }
 
   @Override
   public Outcome runRequest(
       String key, long round, KeyState state, Request request, PagePins pins) {
-    containment.guard().setRequestInput(request.getInput());
+    interceptor.guard().setRequestInput(request.getInput());
     try {
       return request.getKind() == Request.Kind.KIND_WRITE
           ? requests.runWrite(key, round, state, request, pins)
@@ -132,7 +132,7 @@ public final class ApplicationRunner implements OperationRunner {
       return Outcomes.createError(
           Status.STATUS_REJECTED, round, state, e.getCode(), e.getMessage());
     } finally {
-      containment.guard().setRequestInput(null);
+      interceptor.guard().setRequestInput(null);
     }
   }
 

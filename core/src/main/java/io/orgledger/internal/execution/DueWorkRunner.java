@@ -6,10 +6,10 @@ import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.execution.OutboxQueues.Front;
 import io.orgledger.internal.execution.TimeIndex.Position;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +47,8 @@ final class DueWorkRunner {
     }
     long readingMillis = clock.getMillis();
     long timerLimitMillis = clock.getTimerLimitMillis();
-    boolean isDisputed = clock.isDisputed(readingMillis);
-    long nowMillis = isDisputed ? timerLimitMillis : readingMillis;
+    boolean exceedsClockSkew = clock.exceedsClockSkew(readingMillis);
+    long nowMillis = exceedsClockSkew ? timerLimitMillis : readingMillis;
     var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
 
     boolean paused = transaction.isPaused();
@@ -60,9 +60,9 @@ final class DueWorkRunner {
       timer = null;
     }
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
-    boolean awaitsSlot = false;
+    boolean awaitsPermit = false;
     // A disputed time of a first attempt would lengthen or shorten the entry's maximum age.
-    boolean maySend = !paused && !isDisputed;
+    boolean maySend = !paused && !exceedsClockSkew;
     for (Front front : maySend ? OutboxQueues.listFronts(overlay) : List.<Front>of()) {
       Position due = front.position();
       // An earlier timer gets only half of the turns, or a catch-up would send none of its
@@ -78,14 +78,14 @@ final class DueWorkRunner {
         Runnable afterSave = startAttempt(transaction, due.id(), entry, round);
         return createSavedOutcome(round, state, afterSave);
       }
-      awaitsSlot = true;
+      awaitsPermit = true;
     }
     if (timer != null && timers.canFire(transaction, timer)) {
       return timers.fire(transaction, timer, selection.mayWait(), pins)
           ? createSavedOutcome(round, state, null)
           : Outcomes.PAGE_MISS;
     }
-    if (!isDisputed && restartLatestDelay(transaction, state)) {
+    if (!exceedsClockSkew && restartLatestDelay(transaction, state)) {
       return createSavedOutcome(round, state, null);
     }
     if (selection.lastWaitingTimer() != null) {
@@ -93,12 +93,12 @@ final class DueWorkRunner {
           Math.min(
               otherDueMillis,
               TimerRunner.getReleaseCheckMillis(selection.lastWaitingTimer(), nowMillis));
-      if (!awaitsSlot && otherDueMillis > nowMillis) {
+      if (!awaitsPermit && otherDueMillis > nowMillis) {
         return new OperationRunner.AwaitsRelease(otherDueMillis);
       }
     }
-    return awaitsSlot && otherDueMillis > nowMillis
-        ? new OperationRunner.AwaitsSlot(otherDueMillis == Long.MAX_VALUE ? 0 : otherDueMillis)
+    return awaitsPermit && otherDueMillis > nowMillis
+        ? new OperationRunner.AwaitsPermit(otherDueMillis == Long.MAX_VALUE ? 0 : otherDueMillis)
         : createIdleOutcome(round, state);
   }
 

@@ -1,11 +1,11 @@
 package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.state.Direction;
-import io.orgledger.internal.state.EntryNames;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.EntryNames;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.Mutation;
-import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
 import java.util.List;

@@ -169,7 +169,7 @@ public final class ExecutionClock {
    * Returns whether {@code nowMillis}, the latest reading, is too far ahead of a wall clock that
    * may be right for a command or an outbox attempt. See journal/bug-brief-clock-jump-runs-jobs.md.
    */
-  boolean isDisputed(long nowMillis) {
+  boolean exceedsClockSkew(long nowMillis) {
     return getTimerLimitMillis() < nowMillis - MAX_UNCERTAINTY_MILLIS;
   }
 

@@ -8,7 +8,7 @@ import static io.orgledger.internal.execution.StoredNames.LEDGER_PREFIX;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.NameRange;
-import io.orgledger.internal.state.Direction;
+import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.HexFormat;
 import java.util.List;

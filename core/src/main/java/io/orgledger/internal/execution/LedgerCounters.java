@@ -4,7 +4,7 @@ import static io.orgledger.internal.execution.StoredNames.LEDGER;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
-import io.orgledger.internal.state.Direction;
+import io.orgledger.internal.page.Direction;
 import org.jspecify.annotations.Nullable;
 
 /**

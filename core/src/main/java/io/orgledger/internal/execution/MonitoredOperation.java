@@ -13,8 +13,8 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.Throwables;
-import io.orgledger.internal.quarantine.Run;
-import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.quarantine.Invocation;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ final class MonitoredOperation<V extends StateReader> {
 
   private final BiFunction<V, ByteString, byte[]> function;
   private final Scheduler scheduler;
-  private final Containment containment;
+  private final InvocationInterceptor interceptor;
   private final long slowNanos;
   private final Metrics.Counter slowCount;
   private final Metrics.Counter failureCount;
@@ -50,10 +50,10 @@ final class MonitoredOperation<V extends StateReader> {
       Operation<I, R> operation,
       BiFunction<V, I, R> body,
       Scheduler scheduler,
-      Containment containment,
+      InvocationInterceptor interceptor,
       Metrics metrics,
       long slowNanos) {
-    this.containment = containment;
+    this.interceptor = interceptor;
     this.operation = operation;
     this.scheduler = scheduler;
     this.slowNanos = slowNanos;
@@ -74,7 +74,7 @@ final class MonitoredOperation<V extends StateReader> {
 
   boolean isQuarantined(String key) {
     return Stream.concat(Stream.of(operation.getName()), aliases.stream())
-        .anyMatch(name -> containment.quarantine().checkRun(key, name, /* input= */ null) != null);
+        .anyMatch(name -> interceptor.quarantine().checkRun(key, name, /* input= */ null) != null);
   }
 
   boolean isReserved() {
@@ -88,10 +88,10 @@ final class MonitoredOperation<V extends StateReader> {
    * @throws QuarantinedException if it may not run, or the watchdog has aborted it
    */
   @Nullable ByteString run(V view, ByteString input, PagePins pins) {
-    containment.checkNotQuarantined(view.getKey(), operation.getName());
-    containment.checkNotQuarantined(view.getKey(), aliases);
+    interceptor.checkNotQuarantined(view.getKey(), operation.getName());
+    interceptor.checkNotQuarantined(view.getKey(), aliases);
     long startNanos = scheduler.getNanos();
-    containment.guard().startRun(view.getKey(), operation.getName());
+    interceptor.guard().startRun(view.getKey(), operation.getName());
     ByteString result;
     try {
       result = callFunction(view, input, pins);
@@ -105,19 +105,19 @@ final class MonitoredOperation<V extends StateReader> {
 
   /** Reports that the changes of the last run cannot be applied, which stops the replica. */
   void reportFatalError(RuntimeException error) {
-    containment.guard().reportFailure(error);
+    interceptor.guard().reportFailure(error);
   }
 
   private void endRun(String key, long startNanos, boolean mayDiscard) {
-    containment.guard().endRun();
+    interceptor.guard().endRun();
     long elapsedNanos = scheduler.getNanos() - startNanos;
-    Run aborted = containment.guard().consumeAbort(elapsedNanos);
+    Invocation aborted = interceptor.guard().consumeAbort(elapsedNanos);
     if (elapsedNanos >= slowNanos) {
       reportSlowRun(key, elapsedNanos);
     }
     if (aborted != null && mayDiscard) {
       // After an interrupt, neither a result nor a rejection is what the function would decide.
-      containment.checkNotQuarantined(key, aborted.operation());
+      interceptor.checkNotQuarantined(key, aborted.operation());
     }
   }
 
@@ -132,7 +132,7 @@ final class MonitoredOperation<V extends StateReader> {
       throw e;
     } catch (Throwable error) {
       if (error instanceof OutOfMemoryError) {
-        containment.guard().reportFailure(error);
+        interceptor.guard().reportFailure(error);
       }
       // Errors too: a StackOverflowError or a LinkageError that stopped this replica would stop
       // each next holder when the request or the timer is tried there.

@@ -6,7 +6,7 @@ import io.orgledger.api.Namespace;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.internal.execution.Format1Entries.Owner;
-import io.orgledger.internal.state.Direction;
+import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package io.orgledger.internal.execution;
 
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +33,10 @@ public interface OperationRunner {
   /** The outbox attempts of this replica, which outlast the handoff of their keys. */
   interface Deliveries {
     /**
-     * Grants a free slot to the key that has had {@link AwaitsSlot} for longest, and returns that
-     * key, which should fire now. Forgets the keys that {@code isWaiting} rejects.
+     * Grants a free permit to the key that has had {@link AwaitsPermit} for longest, and returns
+     * that key, which should fire now. Forgets the keys that {@code isWaiting} rejects.
      */
-    @Nullable String grantSlot(Predicate<String> isWaiting);
+    @Nullable String grantPermit(Predicate<String> isWaiting);
 
     /** Starts no further attempt. */
     void stopAttempts();
@@ -58,11 +58,11 @@ public interface OperationRunner {
   record PageMiss() implements Outcome {}
 
   /**
-   * Nothing has changed, and all due work waits for {@link Deliveries#grantSlot}.
+   * Nothing has changed, and all due work waits for {@link Deliveries#grantPermit}.
    *
    * @param otherDueMillis when the key's other work is due, or 0 if it has none
    */
-  record AwaitsSlot(long otherDueMillis) implements Outcome {}
+  record AwaitsPermit(long otherDueMillis) implements Outcome {}
 
   /** Nothing has changed, and all due timers are quarantined; run again at {@code retryMillis}. */
   record AwaitsRelease(long retryMillis) implements Outcome {}

@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class OperationTable<V extends StateReader> {
   private final Map<String, List<MonitoredOperation<V>>> versionsByName = new HashMap<>();
   private final Scheduler scheduler;
-  private final Containment containment;
+  private final InvocationInterceptor interceptor;
   private final Metrics metrics;
   private final long slowNanos;
 
-  OperationTable(Scheduler scheduler, Containment containment, Metrics metrics, long slowNanos) {
-    this.containment = containment;
+  OperationTable(
+      Scheduler scheduler, InvocationInterceptor interceptor, Metrics metrics, long slowNanos) {
+    this.interceptor = interceptor;
     this.scheduler = scheduler;
     this.metrics = metrics;
     this.slowNanos = slowNanos;
@@ -30,7 +31,7 @@ final class OperationTable<V extends StateReader> {
 
   <I, R> void add(Operation<I, R> operation, BiFunction<V, I, R> body) {
     getVersions(operation.getName())
-        .add(new MonitoredOperation<>(operation, body, scheduler, containment, metrics, slowNanos));
+        .add(new MonitoredOperation<>(operation, body, scheduler, interceptor, metrics, slowNanos));
   }
 
   /** Lets an added command serve its aliases, unless an operation added earlier has that name. */

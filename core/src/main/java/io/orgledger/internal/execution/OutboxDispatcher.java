@@ -37,9 +37,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls outbox handlers, each outbox within its own {@link DeliverySlots} and on its own executor,
- * and submits their outcomes as writes. Nothing here needs to survive: an entry whose report is
- * lost becomes due again.
+ * Calls outbox handlers, each outbox within its own {@link DeliveryPermits} and on its own
+ * executor, and submits their outcomes as writes. Nothing here needs to survive: an entry whose
+ * report is lost becomes due again.
  */
 final class OutboxDispatcher implements OperationRunner.Deliveries {
   private static final long REPORT_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -76,7 +76,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private boolean stopped;
 
   /** What the attempts of one outbox share. */
-  record Lane(DeliverySlots slots, Executor executor) {}
+  record Lane(DeliveryPermits permits, Executor executor) {}
 
   private record UnsavedAnswer(String key, AttemptReport report) {}
 
@@ -101,28 +101,28 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   /**
    * Returns whether {@code key} may advance {@code entry} now, and must then call {@link #reserve}
-   * or {@link #cancelGrant}. An outbox that is not registered needs no slot.
+   * or {@link #cancelGrant}. An outbox that is not registered needs no permit.
    */
   boolean requestGrant(String key, StoredOutboxEntry entry) {
     Lane lane = lanesByOutbox.get(entry.getOutbox());
     return !stopped
-        && (lane == null || lane.slots.requestGrant(key, Payloads.getMessageBytes(entry)));
+        && (lane == null || lane.permits.requestGrant(key, Payloads.getMessageBytes(entry)));
   }
 
   void cancelGrant(String key, StoredOutboxEntry entry) {
     Lane lane = lanesByOutbox.get(entry.getOutbox());
     if (lane != null) {
-      lane.slots.cancelGrant(key);
+      lane.permits.cancelGrant(key);
     }
   }
 
   @Override
-  public @Nullable String grantSlot(Predicate<String> isWaiting) {
+  public @Nullable String grantPermit(Predicate<String> isWaiting) {
     String key = null;
     for (int count = 0; key == null && count < laneRotation.size(); count++) {
       Lane lane = laneRotation.remove();
       laneRotation.add(lane);
-      key = lane.slots.grantNext(isWaiting);
+      key = lane.permits.grantNext(isWaiting);
     }
     return key;
   }
@@ -152,7 +152,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   /**
    * Uses the key's grant, and returns the action that starts {@code attempt}. The timeout runs from
-   * now, so the slot is freed even if the write is never saved.
+   * now, so the permit is freed even if the write is never saved.
    */
   Runnable reserve(Attempt attempt) {
     var inFlight =
@@ -182,7 +182,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private final class AttemptInFlight {
     private final Attempt attempt;
     private final Executor handlerExecutor;
-    private final Runnable slotRelease;
+    private final Runnable permitRelease;
     private final Duration timeout;
     private Scheduler.Cancellable timeoutTimer;
     private long writeNanos = scheduler.getNanos();
@@ -199,7 +199,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     AttemptInFlight(Attempt attempt, Lane lane) {
       this.attempt = attempt;
       handlerExecutor = lane.executor;
-      slotRelease = lane.slots.takeSlot(attempt.key());
+      permitRelease = lane.permits.takePermit(attempt.key());
       timeout = attempt.binding().outbox().retryPolicy().attemptTimeout();
       timeoutTimer = scheduler.schedule(timeout.toNanos(), this::expire);
     }
@@ -335,7 +335,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       if (!released) {
         released = true;
         attempts.remove(this);
-        slotRelease.run();
+        permitRelease.run();
         timeoutTimer.cancel();
       }
     }

@@ -3,8 +3,8 @@ package io.orgledger.internal.execution;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.execution.TimeIndex.Position;
+import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.proto.StoredOutboxEntry;
-import io.orgledger.internal.state.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The due queues of a key's outbox entries. Each outbox has its own, so that one without a free
- * delivery slot blocks no other. A record of format 1 is in a shared queue until it is rewritten.
+ * delivery permit blocks no other. A record of format 1 is in a shared queue until it is rewritten.
  */
 final class OutboxQueues {
   private static final TimeIndex<StoredOutboxEntry> SHARED_QUEUE =

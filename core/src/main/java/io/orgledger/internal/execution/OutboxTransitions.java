@@ -55,7 +55,7 @@ final class OutboxTransitions {
       Command.of("orgledger.outbox.renew", 1, REPORT_CODEC, Codec.EMPTY, this::renewAttempt);
 
   private final Map<OutboxVersion, OutboxBinding<?, ?>> bindings = new HashMap<>();
-  private final Containment containment;
+  private final InvocationInterceptor interceptor;
   private final UnsupportedWork unsupportedWork;
   private final Metrics.Counter parkedCount;
 
@@ -76,11 +76,11 @@ final class OutboxTransitions {
 
   OutboxTransitions(
       List<OutboxBinding<?, ?>> outboxes,
-      Containment containment,
+      InvocationInterceptor interceptor,
       UnsupportedWork unsupportedWork,
       Metrics metrics) {
     this.unsupportedWork = unsupportedWork;
-    this.containment = containment;
+    this.interceptor = interceptor;
     for (OutboxBinding<?, ?> binding : outboxes) {
       bindings.put(new OutboxVersion(binding.outbox().name(), binding.outbox().version()), binding);
     }
@@ -119,11 +119,11 @@ final class OutboxTransitions {
     OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(stored));
     // An attempt whose completion cannot run would only repeat the external effect.
     QuarantineEntry quarantined =
-        containment
+        interceptor
             .quarantine()
             .checkRun(
                 transaction.getKey(),
-                Containment.getOutboxOperation(stored.getOutbox()),
+                InvocationInterceptor.getOutboxOperation(stored.getOutbox()),
                 /* input= */ null);
     if (binding == null) {
       unsupportedWork.recordWait(describeUnsupported(stored));
@@ -269,9 +269,9 @@ final class OutboxTransitions {
       AttemptReport report) {
     Outbox.Completion<M, A> completion = isLate ? outbox.lateCompletion() : outbox.completion();
     if (completion != null) {
-      String operation = Containment.getOutboxOperation(outbox.name());
-      containment.checkNotQuarantined(transaction.getKey(), operation);
-      containment.guard().setOperation(operation);
+      String operation = InvocationInterceptor.getOutboxOperation(outbox.name());
+      interceptor.checkNotQuarantined(transaction.getKey(), operation);
+      interceptor.guard().setOperation(operation);
       M message = outbox.messageCodec().decode(encodedMessage.toByteArray());
       A answer = outbox.answerCodec().decode(report.getAnswer().toByteArray());
       completion.complete(transaction, ScheduledItems.toLocalId(report.getId()), message, answer);

@@ -8,8 +8,8 @@ import io.orgledger.internal.execution.OperationRunner.PageMiss;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.RequestLookup;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the outcomes of an {@link OperationRunner}. */

@@ -2,7 +2,7 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
-import io.orgledger.internal.state.PagePins;
+import io.orgledger.internal.page.PagePins;
 
 /** Rejects a run whose pages cannot be in memory together, which no retry would change. */
 final class ReadLimit {

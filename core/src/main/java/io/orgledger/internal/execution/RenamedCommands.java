@@ -14,10 +14,10 @@ import java.util.List;
  */
 final class RenamedCommands {
   private final List<Command<?, ?>> commands;
-  private final Containment containment;
+  private final InvocationInterceptor interceptor;
 
-  RenamedCommands(List<Command<?, ?>> allCommands, Containment containment) {
-    this.containment = containment;
+  RenamedCommands(List<Command<?, ?>> allCommands, InvocationInterceptor interceptor) {
+    this.interceptor = interceptor;
     commands = allCommands.stream().filter(command -> !command.getAliases().isEmpty()).toList();
   }
 
@@ -28,9 +28,9 @@ final class RenamedCommands {
       if (command.getVersion() == request.getOperationVersion()
           && (command.getName().equals(request.getOperation())
               || command.getAliases().contains(request.getOperation()))) {
-        containment.checkNotQuarantined(request.getKey(), command.getAliases());
+        interceptor.checkNotQuarantined(request.getKey(), command.getAliases());
         hashes.addAll(
-            containment.runFunction(
+            interceptor.runFunction(
                 request.getKey(), command.getName(), () -> computeHashes(command, request)));
       }
     }

@@ -6,16 +6,16 @@ import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.page.WriteRefusedException;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.RequestLookup;
-import io.orgledger.internal.state.StoredRequest;
-import io.orgledger.internal.state.WriteRefusedException;
-import io.orgledger.internal.state.WriteTooLargeException;
+import io.orgledger.internal.tree.WriteTooLargeException;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -224,7 +224,7 @@ final class RequestRunner {
       Request request,
       PagePins pins) {
     long nowMillis = transaction.nowMillis;
-    if (!clock.isDisputed(nowMillis) || command.isReserved()) {
+    if (!clock.exceedsClockSkew(nowMillis) || command.isReserved()) {
       return false;
     }
     var trial = new StateTransaction(transaction.getKey(), state, pins, nowMillis, isRestored);

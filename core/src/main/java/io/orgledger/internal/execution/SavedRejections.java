@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.StoredRejection;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.StoredRequest;
 import java.util.List;
 
 /**

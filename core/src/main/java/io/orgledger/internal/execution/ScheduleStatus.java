@@ -3,7 +3,7 @@ package io.orgledger.internal.execution;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Query;
-import io.orgledger.internal.state.Direction;
+import io.orgledger.internal.page.Direction;
 
 /** Whether a key has scheduled work, and how its holder accounts for it. */
 public enum ScheduleStatus {

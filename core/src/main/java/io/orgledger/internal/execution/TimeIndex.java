@@ -3,7 +3,7 @@ package io.orgledger.internal.execution;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
-import io.orgledger.internal.state.Direction;
+import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.HexFormat;
 import java.util.List;

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.StoredTimer;
-import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.WriteTooLargeException;
+import io.orgledger.internal.tree.WriteTooLargeException;
 
 /**
  * Fires timers. Each firing is one write: the command's changes with the removal of the timer, or

@@ -2,12 +2,12 @@ package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.page.WriteRefusedException;
 import io.orgledger.internal.proto.Request;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.StoredRequest;
-import io.orgledger.internal.state.WriteRefusedException;
-import io.orgledger.internal.state.WriteTooLargeException;
+import io.orgledger.internal.tree.WriteTooLargeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

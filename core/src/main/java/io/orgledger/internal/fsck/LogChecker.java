@@ -3,7 +3,7 @@ package io.orgledger.internal.fsck;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
-import io.orgledger.internal.membership.MemberCodec;
+import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;

@@ -1,9 +1,10 @@
 package io.orgledger.internal.head;
 
-import io.orgledger.internal.state.Direction;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.requestid.RequestBatch;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.StoredRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,7 +29,7 @@ public final class VacantState {
     }
     List<StoredRequest> rejections = new ArrayList<>();
     for (OptionalLong cursor = OptionalLong.of(0); cursor.isPresent(); ) {
-      KeyState.RequestBatch batch = state.scanRequests(cursor.getAsLong(), pins);
+      RequestBatch batch = state.scanRequests(cursor.getAsLong(), pins);
       if (!batch.requests().stream().allMatch(StoredRequest::rejected)) {
         return null;
       }

@@ -12,9 +12,11 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogWriter;
-import io.orgledger.internal.state.ClusterClock;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.time.ClusterClock;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -76,7 +78,7 @@ final class Checkpointer {
 
   private final Metrics.Counter checkpointCount;
   private final ConcurrencyLimiter<HeldKey> limiter;
-  private final CheckpointSlots slots;
+  private final CheckpointPermits permits;
   private final LogBacklog backlog;
   private final Set<HeldKey> keysAwaitingIdFlush = new LinkedHashSet<>();
   private final Map<HeldKey, Long> pageWriteStartNanosByKey = new LinkedHashMap<>();
@@ -108,7 +110,7 @@ final class Checkpointer {
     this.corruption = corruption;
     this.settings = settings;
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
-    slots = new CheckpointSlots(limiter, loader.getFailingObjects(), memory, log.getLifetime());
+    permits = new CheckpointPermits(limiter, loader.getFailingObjects(), memory, log.getLifetime());
     metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
     loader.setCarriedWritesListener(this::forceCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
@@ -120,7 +122,7 @@ final class Checkpointer {
   /**
    * Returns whether timers must wait for checkpoints and unloads, as they do before small writes.
    */
-  boolean isBehind(HeldKey held) {
+  boolean isBackpressured(HeldKey held) {
     // After a failed checkpoint only small writes are admitted; admitsFiring checks the exact size.
     long writeBytes = held.checkpointFailed ? 0 : settings.checkpointBytes() / 16;
     return evictor.isMemoryFull() || !backlog.admitsWrite(held, writeBytes, /* overheadBytes= */ 0);
@@ -208,7 +210,7 @@ final class Checkpointer {
   void runTick() {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
-    slots.releaseSlotsOfFailingKeys();
+    permits.releasePermitsOfFailingKeys();
     pageWriteStartNanosByKey.keySet().removeIf(Checkpointer::tryStopClearedRewrite);
     pageWriteStartNanosByKey.forEach(
         (held, startNanos) -> {
@@ -245,7 +247,7 @@ final class Checkpointer {
     long elapsedNanos = nowNanos - startNanos;
     return elapsedNanos >= MIN_REWRITE_NANOS
         && (held.isReleaseRequested()
-            || (held.carriedBytes > 0 && elapsedNanos >= startNanos - held.roundStartNanos));
+            || (held.unflushedHeadBytes > 0 && elapsedNanos >= startNanos - held.roundStartNanos));
   }
 
   /** An erasure would otherwise wait for new copies of the erased pages. */
@@ -269,7 +271,7 @@ final class Checkpointer {
 
   private List<HeldKey> selectLargestKeys(long nowNanos) {
     lastLogScanNanos = nowNanos;
-    return ExcessSelector.selectKeys(
+    return EvictionSelector.selectKeys(
         keys,
         backlog.getLogBytes(),
         evictor.getLogLimitBytes(),
@@ -318,7 +320,7 @@ final class Checkpointer {
       limiter.finishTask();
       return;
     }
-    slots.addCheckpoint(held, state);
+    permits.addCheckpoint(held, state);
     held.checkpointForced = false;
     if (keysAwaitingIdFlush.remove(held)) {
       state.requestIdFlush();
@@ -334,29 +336,27 @@ final class Checkpointer {
             return;
           }
           boolean isAbandoned = pageWriteStartNanosByKey.remove(held) == null;
-          if (result instanceof KeyState.Checkpoint checkpoint) {
+          if (result instanceof Checkpoint checkpoint) {
             saveCheckpoint(held, checkpoint, /* hasPages= */ true);
           } else {
-            failCheckpoint(
-                held, state, isAbandoned ? null : ((KeyState.PageFailure) result).reason());
+            failCheckpoint(held, state, isAbandoned ? null : ((PageFailure) result).reason());
           }
         });
   }
 
-  private void saveCheckpoint(HeldKey held, KeyState.Checkpoint checkpoint, boolean hasPages) {
+  private void saveCheckpoint(HeldKey held, Checkpoint checkpoint, boolean hasPages) {
     long version = checkpoint.snapshot().getBuffer().getLastVersion();
     held.getListing().runAfterSave(version, () -> writeHead(held, checkpoint, version, hasPages));
   }
 
-  private void writeHead(
-      HeldKey held, KeyState.Checkpoint checkpoint, long version, boolean hasPages) {
+  private void writeHead(HeldKey held, Checkpoint checkpoint, long version, boolean hasPages) {
     held.headPut =
         heads.saveCheckpoint(
             held.getHead(),
             checkpoint.snapshot(),
             stored -> {
               held.headPut = null;
-              slots.removeCheckpoint(held);
+              permits.removeCheckpoint(held);
               if (stored != null) {
                 held.replaceHead(stored);
                 held.getListing().advanceBaseVersion(version);
@@ -384,7 +384,7 @@ final class Checkpointer {
     if (corruptionReason != null) {
       log.confirmOpen(() -> corruption.reportCorruption(corruptionReason));
     }
-    KeyState.Checkpoint checkpoint =
+    Checkpoint checkpoint =
         backlog.isHalfFull() && backlog.hasDueLogWrites(held) && !held.isReleaseRequested()
             ? state.prepareCheckpointWithoutPages(held.getRound())
             : null;
@@ -392,7 +392,7 @@ final class Checkpointer {
       saveCheckpoint(held, checkpoint, /* hasPages= */ false);
       return;
     }
-    slots.removeCheckpoint(held);
+    permits.removeCheckpoint(held);
     long pauseNanos = corruptionReason == null ? 0 : FAILURE_PAUSE_NANOS;
     log.confirmOpen(
         () ->
@@ -402,13 +402,13 @@ final class Checkpointer {
 
   /** Due logged writes stay loaded, since a load applies them in one event. */
   private boolean tryUnloadCarriedWrites(HeldKey held) {
-    if (held.carriedBytes == 0
+    if (held.unflushedHeadBytes == 0
         || !backlog.isHalfFull()
         || backlog.hasDueLogWrites(held)
         || !held.tryUnloadState()) {
       return false;
     }
-    held.unloadedCarriedBytes = held.carriedBytes;
+    held.unloadedUnflushedHeadBytes = held.unflushedHeadBytes;
     measureKey(held);
     held.checkpointDueNanos = scheduler.getNanos() + UNLOADED_RETRY_NANOS;
     return true;
@@ -419,11 +419,11 @@ final class Checkpointer {
     if (held.isReleaseRequested()) {
       return;
     }
-    held.checkpointForced |= held.carriedBytes > 0;
+    held.checkpointForced |= held.unflushedHeadBytes > 0;
     if (held.checkpointFailed && tryUnloadCarriedWrites(held)) {
       return;
     }
-    if (held.getListing().isCheckpointed() && held.carriedBytes == 0) {
+    if (held.getListing().isCheckpointed() && held.unflushedHeadBytes == 0) {
       held.checkpointDueNanos = null;
     } else {
       onWrite(held, scheduler.getNanos());

@@ -2,7 +2,7 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +20,6 @@ public final class CorruptionReporter {
   public Response reportCorruption(String reason) {
     LOGGER.error("Stored state is unusable and is left unchanged: {}", reason);
     corruptionCount.increment();
-    return Refusals.createCorrupt(reason);
+    return ErrorResponses.createCorrupt(reason);
   }
 }

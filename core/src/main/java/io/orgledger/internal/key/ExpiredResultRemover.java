@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.requestid.RewriteStatus;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.KeyState.RewriteStatus;
 
 /**
  * Removes the expired results that an unknown erasure of format 1 may have left. It rewrites one

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.routing.AdmissionController;
 import io.orgledger.internal.routing.Call;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
-import io.orgledger.internal.state.PagePins;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
@@ -51,7 +51,7 @@ final class FairScheduler {
   private final Scheduler scheduler;
   private final Lifetime lifetime;
   private final Router router;
-  private final StallGate stallGate;
+  private final PostStallBarrier postStallBarrier;
   private final Queue<HeldKey> waitingKeys = new ArrayDeque<>();
 
   private @Nullable Call runningCall;
@@ -64,8 +64,9 @@ final class FairScheduler {
 
   private long lastDirectRunNanos;
 
-  FairScheduler(Scheduler scheduler, Lifetime lifetime, Router router, StallGate stallGate) {
-    this.stallGate = stallGate;
+  FairScheduler(
+      Scheduler scheduler, Lifetime lifetime, Router router, PostStallBarrier postStallBarrier) {
+    this.postStallBarrier = postStallBarrier;
     this.lifetime = lifetime;
     this.scheduler = scheduler;
     this.router = router;
@@ -74,8 +75,8 @@ final class FairScheduler {
 
   /** Returns whether {@code call} may run now. Otherwise it is routed again later, or refused. */
   boolean tryStartRun(HeldKey held, Call call, long nowNanos) {
-    if (stallGate.isClosed(nowNanos)) {
-      stallGate.deferTask(() -> router.route(call));
+    if (postStallBarrier.isClosed(nowNanos)) {
+      postStallBarrier.deferTask(() -> router.route(call));
       return false;
     }
     Deque<Call> calls = held.waitingCalls;
@@ -93,7 +94,7 @@ final class FairScheduler {
     } else if (call.arrivalNanos - calls.element().arrivalNanos
             > AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS
         && nowNanos - held.waitStartNanos > AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS) {
-      router.refuseCall(call, Refusals.OVERLOADED);
+      router.refuseCall(call, ErrorResponses.OVERLOADED);
       return false;
     }
     held.waitStartNanos = calls.isEmpty() ? nowNanos : held.waitStartNanos;
@@ -170,7 +171,7 @@ final class FairScheduler {
       runningCall = call;
       PagePins pins = call.pins;
       if (lifetime.isActive() && isOverdue(held, call, nowNanos)) {
-        router.refuseCall(call, Refusals.OVERLOADED);
+        router.refuseCall(call, ErrorResponses.OVERLOADED);
       } else if (lifetime.isActive()) {
         router.route(call);
       }

@@ -6,7 +6,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.LogWriter;
-import io.orgledger.internal.membership.MemberCodec;
+import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;

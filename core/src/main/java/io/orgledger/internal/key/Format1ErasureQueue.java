@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
 import java.util.function.BiConsumer;
 
 /** Searches the request ids of the held keys for erasures of format 1, a few keys at a time. */
@@ -56,7 +56,7 @@ final class Format1ErasureQueue {
     try {
       state.searchFormat1Erasure(pins);
     } catch (PageMissException e) {
-      // A page that keeps failing must not occupy a slot.
+      // A page that keeps failing must not occupy a permit.
       pins.abandonLoadsWhen(() -> loader.getFailingObjects().isKeyFailing(held.getKey()));
       loader.loadPages(
           held,

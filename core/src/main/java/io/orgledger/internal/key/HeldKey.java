@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
-import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.KeyDiagnostics;
 import io.orgledger.internal.routing.Call;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * for a change of that state. It calls no other component.
  */
 public final class HeldKey {
-  private final ListedKey listing;
+  private final LogKeyEntry listing;
   private final HandoffEvent takeoverEvent;
   private HeldKeyState lifeCycleState = HeldKeyState.LOADED;
   private HeadMetadata head;
@@ -57,10 +57,10 @@ public final class HeldKey {
   /** For {@link LogBacklog}: the heap of the changes, and of carried writes that are due. */
   long overheadBytes;
 
-  long carriedBytes;
+  long unflushedHeadBytes;
 
   /** The carried writes that a load of the state will bring back. */
-  long unloadedCarriedBytes;
+  long unloadedUnflushedHeadBytes;
 
   /** For {@link FairScheduler}: when the key is back within its share, and its waiting calls. */
   long busyUntilNanos;
@@ -75,7 +75,7 @@ public final class HeldKey {
   /** The key's position among the timer queue's keys with a delay, or 0. */
   long watchedDelayStartMillis;
 
-  HeldKey(ListedKey listing, HeadMetadata head, HandoffEvent takeoverEvent, long nowNanos) {
+  HeldKey(LogKeyEntry listing, HeadMetadata head, HandoffEvent takeoverEvent, long nowNanos) {
     this.listing = listing;
     this.head = head;
     this.takeoverEvent = takeoverEvent;
@@ -93,7 +93,7 @@ public final class HeldKey {
     return listing.getRound();
   }
 
-  public ListedKey getListing() {
+  public LogKeyEntry getListing() {
     return listing;
   }
 

@@ -12,7 +12,7 @@ import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
-import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.HandoffEvent;
@@ -51,7 +51,7 @@ public final class KeyTable {
   private final LogBacklog backlog;
   private final StateEvictor evictor;
   private final Checkpointer checkpointer;
-  private final StallGate stallGate;
+  private final PostStallBarrier postStallBarrier;
   private final TimerQueue timers;
   private final PausedKeys pausedKeys;
   private final FleetPurger purger;
@@ -152,12 +152,12 @@ public final class KeyTable {
               checkpointer.forceCheckpoint(held);
             });
     var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
-    stallGate = new StallGate(log, scheduler.getNanos());
+    postStallBarrier = new PostStallBarrier(log, scheduler.getNanos());
     timers =
         new TimerQueue(
             scheduler,
             lifetime,
-            stallGate,
+            postStallBarrier,
             runner,
             committer,
             loader,
@@ -166,7 +166,7 @@ public final class KeyTable {
             factory.memory,
             metrics);
     pausedKeys = new PausedKeys(lifetime, backgroundStore, metrics);
-    var fairScheduler = new FairScheduler(scheduler, lifetime, router, stallGate);
+    var fairScheduler = new FairScheduler(scheduler, lifetime, router, postStallBarrier);
     executor =
         new RequestExecutor(
             scheduler,
@@ -212,7 +212,7 @@ public final class KeyTable {
         "rule 4: key=%s round=%d starts while the log holds another round",
         head.getKey(),
         head.getRound());
-    ListedKey listing = log.acquireKey(head, state);
+    LogKeyEntry listing = log.acquireKey(head, state);
     HeldKey held = new HeldKey(listing, new HeadMetadata(stored), event, scheduler.getNanos());
     keys.addKey(held);
     checkpointer.scheduleIdExpiry(held, state);
@@ -298,7 +298,7 @@ public final class KeyTable {
 
   /** Starts the checkpoints, unloads and steps of erasures that are due. */
   public void runTick() {
-    stallGate.detectStall(scheduler.getNanos());
+    postStallBarrier.detectStall(scheduler.getNanos());
     checkpointer.runTick();
     eraser.runTick();
     noTakeoverReads.runTick();
@@ -309,9 +309,11 @@ public final class KeyTable {
     purger.onMessage(senderLogId, message);
   }
 
-  /** Returns whether there is memory to hold a key whose head carries {@code carriedBytes}. */
-  public boolean admitsRound(long carriedBytes) {
-    return backlog.admitsCarriedWrites(carriedBytes);
+  /**
+   * Returns whether there is memory to hold a key whose head carries {@code unflushedHeadBytes}.
+   */
+  public boolean admitsRound(long unflushedHeadBytes) {
+    return backlog.admitsCarriedWrites(unflushedHeadBytes);
   }
 
   /** Returns whether the heap fits a further key. An idle one must leave room for urgent ones. */

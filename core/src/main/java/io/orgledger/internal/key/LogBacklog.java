@@ -3,8 +3,8 @@ package io.orgledger.internal.key;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.PooledReservation;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.StateSettings;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -33,13 +33,13 @@ final class LogBacklog {
   /** Bounds the heap of the due writes and, whatever the heap, the time of a recovery. */
   private final long maxDueHeapBytes;
 
-  private final long maxCarriedBytes;
+  private final long maxUnflushedHeadBytes;
   private long logBytes;
 
   // The sums over the keys that are due.
   private long dueLogBytes;
   private long dueOverheadBytes;
-  private long dueCarriedBytes;
+  private long dueUnflushedHeadBytes;
   private long dueFiredBytes;
 
   /** The part of each due key's heap that its timers have written. */
@@ -54,7 +54,7 @@ final class LogBacklog {
         Math.min(
             memory.getWorkLimitBytes(),
             COPY_COUNT * Math.max(settings.maxLogBytes(), 2 * MAX_KEY_LOG_BYTES));
-    maxCarriedBytes = memory.getWorkLimitBytes() / 2;
+    maxUnflushedHeadBytes = memory.getWorkLimitBytes() / 2;
   }
 
   long getLogBytes() {
@@ -63,7 +63,7 @@ final class LogBacklog {
 
   /** Returns the part of the states' heap that holds a reservation. */
   long getDueBytes() {
-    return getDueLogBytes() + dueOverheadBytes + dueCarriedBytes;
+    return getDueLogBytes() + dueOverheadBytes + dueUnflushedHeadBytes;
   }
 
   private long getDueLogBytes() {
@@ -80,7 +80,7 @@ final class LogBacklog {
 
   /** Returns whether the writes of {@code held} have reached the size for a checkpoint. */
   boolean isDue(HeldKey held) {
-    return hasDueLogWrites(held) || held.carriedBytes > 0;
+    return hasDueLogWrites(held) || held.unflushedHeadBytes > 0;
   }
 
   boolean hasDueLogWrites(HeldKey held) {
@@ -114,22 +114,22 @@ final class LogBacklog {
     long maxBufferedBytes = isSmall ? 2 * MAX_KEY_LOG_BYTES : MAX_KEY_LOG_BYTES;
     return (isSmall || !held.checkpointFailed)
         && heapBytes <= COPY_COUNT * MAX_KEY_LOG_BYTES
-        && held.logBytes + held.carriedBytes <= maxBufferedBytes
+        && held.logBytes + held.unflushedHeadBytes <= maxBufferedBytes
         && getFreeBytes() >= Math.min(HEADROOM_PER_KEY_BYTE * heapBytes, maxDueHeapBytes / 2);
   }
 
   /** Returns whether the keys that cannot checkpoint must free their memory for the others. */
   boolean isHalfFull() {
     // Carried writes count twice, since their own limit is half as large.
-    return reservation.getUsedBytes() + dueCarriedBytes > maxDueHeapBytes / 2;
+    return reservation.getUsedBytes() + dueUnflushedHeadBytes > maxDueHeapBytes / 2;
   }
 
   /** Counts the carried writes of an unloaded key until {@link #updateKey}, if they fit. */
   boolean tryReserveLoad(HeldKey held) {
-    if (isHalfFull() && dueCarriedBytes > 0) {
+    if (isHalfFull() && dueUnflushedHeadBytes > 0) {
       return false;
     }
-    setKeyBytes(held, held.logBytes, held.overheadBytes, held.unloadedCarriedBytes);
+    setKeyBytes(held, held.logBytes, held.overheadBytes, held.unloadedUnflushedHeadBytes);
     return true;
   }
 
@@ -173,27 +173,28 @@ final class LogBacklog {
 
   /** Carried writes have their own limit, so one large head cannot stop the other keys. */
   private long getCarriedHeapBytes() {
-    return Math.min(dueCarriedBytes, maxDueHeapBytes / 2);
+    return Math.min(dueUnflushedHeadBytes, maxDueHeapBytes / 2);
   }
 
   /**
-   * Returns whether a further key may carry {@code carriedBytes}. It counts as at most half of the
-   * limit, so that any size fits.
+   * Returns whether a further key may carry {@code unflushedHeadBytes}. It counts as at most half
+   * of the limit, so that any size fits.
    */
-  boolean admitsCarriedWrites(long carriedBytes) {
-    return carriedBytes <= StateSettings.MAX_CARRIED_BYTES
-        || dueCarriedBytes + Math.min(carriedBytes, maxCarriedBytes / 2) <= maxCarriedBytes;
+  boolean admitsCarriedWrites(long unflushedHeadBytes) {
+    return unflushedHeadBytes <= StateSettings.MAX_CARRIED_BYTES
+        || dueUnflushedHeadBytes + Math.min(unflushedHeadBytes, maxUnflushedHeadBytes / 2)
+            <= maxUnflushedHeadBytes;
   }
 
   /** Measures the writes of {@code held}, and returns the growth of its changes on the heap. */
   long updateKey(HeldKey held) {
     KeyState state = held.getListing().getState();
-    long carriedBytes = state == null ? 0 : state.getCarriedBytes();
+    long unflushedHeadBytes = state == null ? 0 : state.getUnflushedHeadBytes();
     return setKeyBytes(
         held,
         held.getListing().getLogBytes(),
         state == null ? 0 : state.getChangeOverheadBytes(),
-        carriedBytes > StateSettings.MAX_CARRIED_BYTES ? carriedBytes : 0);
+        unflushedHeadBytes > StateSettings.MAX_CARRIED_BYTES ? unflushedHeadBytes : 0);
   }
 
   /** Like {@link #updateKey}, for a key whose round has ended. */
@@ -201,26 +202,27 @@ final class LogBacklog {
     return setKeyBytes(held, 0, 0, 0);
   }
 
-  private long setKeyBytes(HeldKey held, long keyLogBytes, long overheadBytes, long carriedBytes) {
+  private long setKeyBytes(
+      HeldKey held, long keyLogBytes, long overheadBytes, long unflushedHeadBytes) {
     // Carried writes arrive with a state, which the evictor measures as a whole.
     long growthBytes =
         keyLogBytes
             - held.logBytes
             + overheadBytes
             - held.overheadBytes
-            + Math.min(0, carriedBytes - held.carriedBytes);
+            + Math.min(0, unflushedHeadBytes - held.unflushedHeadBytes);
     long previousBytes = getDueHeapBytes(held);
     addToSums(held, -1);
     held.logBytes = keyLogBytes;
     held.overheadBytes = overheadBytes;
-    held.carriedBytes = carriedBytes;
+    held.unflushedHeadBytes = unflushedHeadBytes;
     addToSums(held, 1);
     long freedBytes = previousBytes - getDueHeapBytes(held);
     if (freedBytes > 0) {
       addFiredBytes(held, -Math.min(freedBytes, firedBytesByKey.getOrDefault(held, 0L)));
     }
     long addedBytes =
-        computeHeapBytes(getDueLogBytes(), dueOverheadBytes + dueCarriedBytes)
+        computeHeapBytes(getDueLogBytes(), dueOverheadBytes + dueUnflushedHeadBytes)
             - reservation.getUsedBytes();
     if (addedBytes > 0) {
       reservation.addBytes(addedBytes);
@@ -235,7 +237,7 @@ final class LogBacklog {
     if (isDue(held)) {
       dueLogBytes += sign * held.logBytes;
       dueOverheadBytes += sign * held.overheadBytes;
-      dueCarriedBytes += sign * held.carriedBytes;
+      dueUnflushedHeadBytes += sign * held.unflushedHeadBytes;
     }
   }
 }

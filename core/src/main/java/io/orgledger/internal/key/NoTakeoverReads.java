@@ -12,14 +12,16 @@ import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.execution.OperationRunner.PageMiss;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.PageStore;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.PagedStateStore;
-import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
@@ -64,7 +66,7 @@ final class NoTakeoverReads {
   /** The started calls, each with the session of its store reads. */
   private final Map<Call, Session> runningCalls = new LinkedHashMap<>();
 
-  /** The started calls that have given up their slots after a failure, with the time of that. */
+  /** The started calls that have given up their permits after a failure, with the time of that. */
   private final Map<Call, Long> retryStartNanosByCall = new HashMap<>();
 
   private final MemoryBudget.Account account;
@@ -108,9 +110,7 @@ final class NoTakeoverReads {
     this.fairScheduler = fairScheduler;
     memory.getAccount(ACCOUNT_NAME, MemoryBudget.Priority.LOAD, lifetime);
     memory.getAccount(
-        ACCOUNT_NAME + PagedStateStore.RETRY_ACCOUNT_SUFFIX,
-        MemoryBudget.Priority.BACKGROUND,
-        lifetime);
+        ACCOUNT_NAME + PageStore.RETRY_ACCOUNT_SUFFIX, MemoryBudget.Priority.BACKGROUND, lifetime);
     account = memory.getAccount("scanned_keys", MemoryBudget.Priority.LOAD, lifetime);
     uncachedStates =
         new PagedStateStore(
@@ -145,7 +145,7 @@ final class NoTakeoverReads {
 
   /**
    * Ends the reads whose call has expired. One timeout makes an object count as failing, so a read
-   * then only loses its slot, and ends at the next failure.
+   * then only loses its permit, and ends at the next failure.
    */
   void runTick() {
     long nowNanos = scheduler.getNanos();
@@ -157,8 +157,8 @@ final class NoTakeoverReads {
         if (runningCalls.get(call) == session) {
           session = new Session();
         }
-        router.completeCall(call, Refusals.STORE_READ_FAILED);
-        releaseSlot(call);
+        router.completeCall(call, ErrorResponses.STORE_READ_FAILED);
+        releasePermit(call);
       } else if (hasFailed && runningCalls.containsKey(call)) {
         retryStartNanosByCall.put(call, nowNanos);
         limiter.finishTask();
@@ -166,7 +166,7 @@ final class NoTakeoverReads {
     }
   }
 
-  private void releaseSlot(Call call) {
+  private void releasePermit(Call call) {
     ReadReservation reservation = reservationsByCall.remove(call);
     if (reservation != null) {
       reservation.release();
@@ -208,7 +208,7 @@ final class NoTakeoverReads {
         outcome -> {
           if (outcome instanceof Completed completed && held.getListing().isServing()) {
             committer.commitOutcome(held, completed, call, scheduler.getNanos());
-            releaseSlot(call);
+            releasePermit(call);
           } else {
             readStore(call);
           }
@@ -244,9 +244,11 @@ final class NoTakeoverReads {
       return;
     }
     Response response =
-        outcome instanceof Completed completed ? completed.response() : Refusals.STORE_READ_FAILED;
+        outcome instanceof Completed completed
+            ? completed.response()
+            : ErrorResponses.STORE_READ_FAILED;
     router.completeCall(call, response);
-    releaseSlot(call);
+    releasePermit(call);
   }
 
   /** Passes on the page miss if a page cannot be loaded. */
@@ -261,7 +263,7 @@ final class NoTakeoverReads {
     state.loadPages(
         pins,
         result -> {
-          if (result instanceof KeyState.PageFailure) {
+          if (result instanceof PageFailure) {
             callback.accept(outcome);
           } else {
             runWithLoads(call, round, state, pins, callback);

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.log.EarlyConfirmation;
-import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.routing.Call;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ final class OutcomeCommitter {
   }
 
   void commitOutcome(HeldKey held, Completed outcome, @Nullable Call call, long nowNanos) {
-    ListedKey listing = held.getListing();
+    LogKeyEntry listing = held.getListing();
     Response response = restoreFirstRound(held, outcome.response());
     Status status = response.getStatus();
     Runnable afterSave = outcome.afterSave();
@@ -62,7 +62,7 @@ final class OutcomeCommitter {
     } else if (status == Status.STATUS_UNAVAILABLE) {
       answer.run();
     } else if (call != null && !router.tryRetainResult(call, response)) {
-      router.completeCall(call, Refusals.OVERLOADED);
+      router.completeCall(call, ErrorResponses.OVERLOADED);
     } else {
       long version = listing.getVersion();
       Runnable onOpen = () -> listing.runAfterSave(version, answer);
@@ -89,7 +89,7 @@ final class OutcomeCommitter {
 
   /** A confirmation says nothing about another round, which a rerouted call may have reached. */
   private static @Nullable EarlyConfirmation findConfirmation(
-      ListedKey listing, @Nullable Call call) {
+      LogKeyEntry listing, @Nullable Call call) {
     EarlyConfirmation confirmation = call == null ? null : call.confirmation;
     return confirmation != null && confirmation.isFor(listing) ? confirmation : null;
   }

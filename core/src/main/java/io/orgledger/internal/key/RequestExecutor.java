@@ -5,13 +5,14 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +79,7 @@ final class RequestExecutor {
     if (call.isWrite()
         && !checkpointer.admitsWrite(
             held, call.request.getInput().size(), /* overheadBytes= */ 0)) {
-      router.refuseCall(call, Refusals.LOG_FULL);
+      router.refuseCall(call, ErrorResponses.LOG_FULL);
       return;
     }
     PagePins pins =
@@ -116,7 +117,7 @@ final class RequestExecutor {
         .response();
   }
 
-  private void resumeCall(HeldKey held, Call call, KeyState.@Nullable PageFailure failure) {
+  private void resumeCall(HeldKey held, Call call, @Nullable PageFailure failure) {
     if (failure == null
         || call.isAnswered()
         || !held.getListing().isServing()

@@ -4,7 +4,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.state.KeyState;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,8 @@ final class StateEvictor {
   boolean needsScan() {
     long excessBytes = getExcessBytes();
     return excessBytes > 0
-        && excessBytes - excessBytesAfterScan > getMemoryLimit() * ExcessSelector.HEADROOM_FRACTION;
+        && excessBytes - excessBytesAfterScan
+            > getMemoryLimit() * EvictionSelector.HEADROOM_FRACTION;
   }
 
   /** Unloading frees no logged writes, so they may fill only half of a limit that is exceeded. */
@@ -94,9 +95,9 @@ final class StateEvictor {
   /** Returns why a request may not start a round here, or null if it may. */
   @Nullable Response findRoundRefusal(boolean hadHolder) {
     if (!admitsKey(/* isUrgent= */ true) || (!hadHolder && keys.size() >= settings.maxHeldKeys())) {
-      return Refusals.TOO_MANY_KEYS;
+      return ErrorResponses.TOO_MANY_KEYS;
     }
-    return isMemoryFull() ? Refusals.MEMORY_FULL : null;
+    return isMemoryFull() ? ErrorResponses.MEMORY_FULL : null;
   }
 
   boolean admitsKey(boolean isUrgent) {
@@ -147,7 +148,7 @@ final class StateEvictor {
     }
     // A checkpoint is about to free due writes, and a load replays the others in one event.
     for (HeldKey held :
-        ExcessSelector.selectKeys(
+        EvictionSelector.selectKeys(
             keys,
             memoryBytes - backlog.getDueBytes(),
             getMemoryLimit(),

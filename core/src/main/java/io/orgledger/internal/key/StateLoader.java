@@ -4,13 +4,14 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
-import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -71,10 +72,7 @@ final class StateLoader {
 
   /** Loads the pages that a run has missed; {@code callback} gets the failure, if there is one. */
   void loadPages(
-      HeldKey held,
-      KeyState state,
-      PagePins pins,
-      Consumer<KeyState.@Nullable PageFailure> callback) {
+      HeldKey held, KeyState state, PagePins pins, Consumer<@Nullable PageFailure> callback) {
     long startNanos = scheduler.getNanos();
     held.startPageLoad();
     pins.setHeadPutResolver(
@@ -90,7 +88,7 @@ final class StateLoader {
             return;
           }
           held.finishPageLoad(scheduler.getNanos() - startNanos);
-          if (result instanceof KeyState.PageFailure failure) {
+          if (result instanceof PageFailure failure) {
             log.confirmOpen(() -> callback.accept(failure));
           } else {
             callback.accept(null);
@@ -110,7 +108,7 @@ final class StateLoader {
 
   /** Rebuilds an unloaded state from its head and logged writes, then routes the blocked calls. */
   void loadState(HeldKey held) {
-    ListedKey listing = held.getListing();
+    LogKeyEntry listing = held.getListing();
     if (!held.allowsEvent(Event.START_LOAD) || !listing.isServing() || refuseIfMemoryFull(held)) {
       return;
     }
@@ -118,7 +116,9 @@ final class StateLoader {
     readHead(held);
   }
 
-  /** Calls wait until another failing key is unloaded. Timers and checkpoints hold shared slots. */
+  /**
+   * Calls wait until another failing key is unloaded. Timers and checkpoints hold shared permits.
+   */
   private void retryReservation(HeldKey held) {
     held.removeLoadCallbacks().forEach(Runnable::run);
     if (held.getListing().isServing() && held.dropBlockedCalls(router::releaseIfAnswered)) {
@@ -129,12 +129,12 @@ final class StateLoader {
   }
 
   private void readHead(HeldKey held) {
-    if (held.unloadedCarriedBytes > 0 && !backlog.tryReserveLoad(held)) {
+    if (held.unloadedUnflushedHeadBytes > 0 && !backlog.tryReserveLoad(held)) {
       scheduler.schedule(
           RESERVATION_RETRY_NANOS, log.getLifetime().bindTask(() -> retryReservation(held)));
       return;
     }
-    ListedKey listing = held.getListing();
+    LogKeyEntry listing = held.getListing();
     loadCount.increment();
     headReads.getWhile(
         () -> releaseWaiters(held),
@@ -153,17 +153,17 @@ final class StateLoader {
       held.applyEvent(Event.ABORT_LOAD);
     } else {
       held.finishLoad(state, scheduler.getNanos());
-      held.unloadedCarriedBytes = 0;
+      held.unloadedUnflushedHeadBytes = 0;
       evictor.onStateLoaded(held);
     }
-    if (held.carriedBytes > 0) {
+    if (held.unflushedHeadBytes > 0) {
       backlog.updateKey(held);
     }
     if (state != null) {
       held.removeBlockedCalls().forEach(router::route);
     }
     held.removeLoadCallbacks().forEach(Runnable::run);
-    if (state != null && held.carriedBytes > 0 && !held.isCheckpointing()) {
+    if (state != null && held.unflushedHeadBytes > 0 && !held.isCheckpointing()) {
       onCarriedWritesLoaded.accept(held);
     }
   }
@@ -174,7 +174,7 @@ final class StateLoader {
 
   /**
    * After a failed head read, drops the expired calls, and returns whether anything still waits.
-   * Timers and checkpoints hold shared slots, so they stop waiting once the failures last.
+   * Timers and checkpoints hold shared permits, so they stop waiting once the failures last.
    */
   private boolean releaseWaiters(HeldKey held) {
     if (getFailingObjects().isKeyFailing(held.getKey())) {
@@ -188,7 +188,8 @@ final class StateLoader {
   private boolean refuseIfMemoryFull(HeldKey held) {
     boolean isRefused = !held.hasLoadCallbacks() && evictor.isMemoryFull();
     if (isRefused) {
-      held.removeBlockedCalls().forEach(call -> router.refuseCall(call, Refusals.MEMORY_FULL));
+      held.removeBlockedCalls()
+          .forEach(call -> router.refuseCall(call, ErrorResponses.MEMORY_FULL));
     }
     return isRefused;
   }
@@ -200,7 +201,7 @@ final class StateLoader {
             ObjectNames.getHeadName(held.getKey()), "changed during its round");
       }
       StoredHead stored = StoredHead.decode(held.getKey(), found);
-      if (held.unloadedCarriedBytes == 0) {
+      if (held.unloadedUnflushedHeadBytes == 0) {
         finishLoad(
             held, stored.openState(stateStore, List.of(held.getListing().encodeLoggedWrites())));
       } else {
@@ -218,7 +219,7 @@ final class StateLoader {
   }
 
   private void applyLoggedWrites(HeldKey held, KeyState state) {
-    ListedKey listing = held.getListing();
+    LogKeyEntry listing = held.getListing();
     try {
       if (listing.isServing() && !listing.isCheckpointed()) {
         state.applyDelta(listing.encodeLoggedWrites());

@@ -13,10 +13,10 @@ import io.orgledger.internal.execution.Delays;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.WriteRefusedException;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.WriteRefusedException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -73,7 +73,7 @@ final class TimerQueue {
   private final Map<HeldKey, RetainedPages> retainedPagesByKey = new HashMap<>();
   private final Scheduler scheduler;
   private final Lifetime lifetime;
-  private final StallGate stallGate;
+  private final PostStallBarrier postStallBarrier;
   private final OperationRunner runner;
   private final OutcomeCommitter committer;
   private final StateLoader loader;
@@ -105,8 +105,8 @@ final class TimerQueue {
   /** Due keys that are out of the queue, oldest first, with the monotonic time of their entry. */
   private final Map<HeldKey, Long> backlog = new LinkedHashMap<>();
 
-  /** Keys whose due outbox entries wait for a slot. They are queued only for their other work. */
-  private final Map<String, HeldKey> keysAwaitingSlot = new HashMap<>();
+  /** Keys whose due outbox entries wait for a permit. They are queued only for their other work. */
+  private final Map<String, HeldKey> keysAwaitingPermit = new HashMap<>();
 
   /** The firings whose pages are loaded. */
   private final Queue<Runnable> continuations = new ArrayDeque<>();
@@ -120,7 +120,7 @@ final class TimerQueue {
   TimerQueue(
       Scheduler scheduler,
       Lifetime lifetime,
-      StallGate stallGate,
+      PostStallBarrier postStallBarrier,
       OperationRunner runner,
       OutcomeCommitter committer,
       StateLoader loader,
@@ -130,7 +130,7 @@ final class TimerQueue {
       Metrics metrics) {
     this.scheduler = scheduler;
     this.lifetime = lifetime;
-    this.stallGate = stallGate;
+    this.postStallBarrier = postStallBarrier;
     this.runner = runner;
     this.committer = committer;
     this.loader = loader;
@@ -142,7 +142,7 @@ final class TimerQueue {
         memory.getAccount("due_work_backlog", MemoryBudget.Priority.BACKGROUND, lifetime);
     retryMemory = memory.getAccount("due_work_retries", MemoryBudget.Priority.BACKGROUND, lifetime);
     metrics.setGauge("keys_with_timers", this::countKeys);
-    metrics.setGauge("outbox_waiting_keys", keysAwaitingSlot::size);
+    metrics.setGauge("outbox_waiting_keys", keysAwaitingPermit::size);
     metrics.setGauge("timer_backlog_keys", backlog::size);
   }
 
@@ -150,15 +150,15 @@ final class TimerQueue {
     return queue.size()
         + suspendedKeys.size()
         + backlog.size()
-        + keysAwaitingSlot.values().stream().filter(held -> held.queuedDueMillis == 0).count();
+        + keysAwaitingPermit.values().stream().filter(held -> held.queuedDueMillis == 0).count();
   }
 
   /** Brings the key's position in line with its earliest timer. */
   void updateKey(HeldKey held) {
     watchDelay(held);
     long dueMillis = getDueMillis(held);
-    if (dueMillis == 0 && !keysAwaitingSlot.isEmpty()) {
-      keysAwaitingSlot.remove(held.getKey(), held);
+    if (dueMillis == 0 && !keysAwaitingPermit.isEmpty()) {
+      keysAwaitingPermit.remove(held.getKey(), held);
     }
     if (!backlog.isEmpty() && backlog.containsKey(held)) {
       if (dueMillis != 0 && dueMillis <= getWallMillis()) {
@@ -225,7 +225,7 @@ final class TimerQueue {
 
   private void scheduleWake() {
     boolean hasWaitingKeys =
-        !backlog.isEmpty() || !keysAwaitingSlot.isEmpty() || !continuations.isEmpty();
+        !backlog.isEmpty() || !keysAwaitingPermit.isEmpty() || !continuations.isEmpty();
     if (queue.isEmpty() && !hasWaitingKeys && delayedKeys.isEmpty()) {
       return;
     }
@@ -245,8 +245,8 @@ final class TimerQueue {
     if (wakeNumber != expectedWakeNumber) {
       return;
     }
-    if (stallGate.isClosed(scheduler.getNanos())) {
-      stallGate.deferTask(() -> handleWake(expectedWakeNumber));
+    if (postStallBarrier.isClosed(scheduler.getNanos())) {
+      postStallBarrier.deferTask(() -> handleWake(expectedWakeNumber));
     } else {
       runTurn();
     }
@@ -335,14 +335,14 @@ final class TimerQueue {
   }
 
   private @Nullable HeldKey pollGrantedKey() {
-    String key = runner.getDeliveries().grantSlot(keysAwaitingSlot::containsKey);
-    return key == null ? null : removeKey(Objects.requireNonNull(keysAwaitingSlot.get(key)));
+    String key = runner.getDeliveries().grantPermit(keysAwaitingPermit::containsKey);
+    return key == null ? null : removeKey(Objects.requireNonNull(keysAwaitingPermit.get(key)));
   }
 
   private HeldKey removeKey(HeldKey held) {
     moveKey(held, 0);
     backlog.remove(held);
-    keysAwaitingSlot.remove(held.getKey());
+    keysAwaitingPermit.remove(held.getKey());
     return held;
   }
 
@@ -381,7 +381,7 @@ final class TimerQueue {
     long dueMillis = getDueMillis(held);
     if (dueMillis == 0 || dueMillis > getWallMillis()) {
       updateKey(held);
-    } else if (checkpointer.isBehind(held)) {
+    } else if (checkpointer.isBackpressured(held)) {
       suspendKey(held, RETRY_MILLIS);
     } else if (state == null) {
       suspendedKeys.add(held);
@@ -400,9 +400,9 @@ final class TimerQueue {
       } else if (outcome instanceof OperationRunner.AwaitsRelease awaitsRelease) {
         latestOverdueMillis = Math.max(latestOverdueMillis, getWallMillis());
         moveKey(held, awaitsRelease.retryMillis());
-      } else if (outcome instanceof OperationRunner.AwaitsSlot awaitsSlot) {
-        keysAwaitingSlot.put(held.getKey(), held);
-        moveKey(held, awaitsSlot.otherDueMillis());
+      } else if (outcome instanceof OperationRunner.AwaitsPermit awaitsPermit) {
+        keysAwaitingPermit.put(held.getKey(), held);
+        moveKey(held, awaitsPermit.otherDueMillis());
         scheduleWake();
       } else if (pins.hasPrerequisite()) {
         // It may fail for any time, so the firing waits without memory, and then starts again.

@@ -2,7 +2,7 @@ package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.log.ListedKey.EncodedRecord;
+import io.orgledger.internal.log.LogKeyEntry.EncodedRecord;
 import io.orgledger.internal.proto.RecordBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Batch {
   }
 
   /** Adds the record of {@code key}, and returns false if it has none for this commit. */
-  boolean addKey(ListedKey key, int maxRecordBytes, WireBuffer recordCache) {
+  boolean addKey(LogKeyEntry key, int maxRecordBytes, WireBuffer recordCache) {
     int previousLength = buffer.getLength();
     int start = buffer.beginField(RecordBatch.RECORDS_FIELD_NUMBER);
     long afterVersion = key.getLoggedVersion();

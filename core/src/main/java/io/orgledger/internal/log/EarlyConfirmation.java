@@ -7,16 +7,16 @@ import org.jspecify.annotations.Nullable;
  * request that began after the read arrived, not after it ran.
  */
 public final class EarlyConfirmation {
-  private final ListedKey listing;
+  private final LogKeyEntry listing;
   private boolean confirmed;
   private @Nullable Runnable callback;
 
-  public EarlyConfirmation(ListedKey listing, LogWriter log) {
+  public EarlyConfirmation(LogKeyEntry listing, LogWriter log) {
     this.listing = listing;
     log.confirmOpen(this::onConfirmed);
   }
 
-  public boolean isFor(ListedKey other) {
+  public boolean isFor(LogKeyEntry other) {
     return listing.equals(other);
   }
 

@@ -36,7 +36,7 @@ final class ErasedWrites {
   private boolean occurIn(Segment segment, boolean afterRewrite) {
     for (int index = 0; index < segment.getKeyCount(); index++) {
       if (hasKeyHash(segment.getKeyHash(index))) {
-        ListedKey key = segment.getKey(index);
+        LogKeyEntry key = segment.getKey(index);
         long afterVersion = segment.getAfterVersion(index);
         if (occurAfter(key, afterRewrite ? key.clampAfterVersion(afterVersion) : afterVersion)) {
           return true;
@@ -50,7 +50,7 @@ final class ErasedWrites {
     return Arrays.binarySearch(sortedKeyHashes, keyHash) >= 0;
   }
 
-  private boolean occurAfter(ListedKey key, long afterVersion) {
+  private boolean occurAfter(LogKeyEntry key, long afterVersion) {
     return afterVersion < Math.min(key.getVersion(), versionsByKey.getOrDefault(key.getKey(), 0L));
   }
 }

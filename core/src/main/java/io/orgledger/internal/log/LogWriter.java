@@ -92,7 +92,7 @@ public final class LogWriter {
   private final List<DeferredWrites> storedDeferredWrites = new ArrayList<>();
   private final Queue<Runnable> recentlyOpenCallbacks = new ArrayDeque<>();
   private WireBuffer recordCache = new WireBuffer(0);
-  private List<ListedKey> dirtyKeys = new ArrayList<>();
+  private List<LogKeyEntry> dirtyKeys = new ArrayList<>();
   private List<PendingWrite> pendingWrites = new ArrayList<>();
   private List<Runnable> commitCallbacks = new ArrayList<>();
   private List<Runnable> confirmCallbacks = new ArrayList<>();
@@ -193,7 +193,7 @@ public final class LogWriter {
   }
 
   /** Lists the round of {@code head}, which names this log, with the next commit (rule 4). */
-  public ListedKey acquireKey(Head head, KeyState state) {
+  public LogKeyEntry acquireKey(Head head, KeyState state) {
     checkInvariant(
         head.getLogId() == logId,
         "rule 4: key=%s round=%d belongs to log %016x, not %016x",
@@ -201,13 +201,13 @@ public final class LogWriter {
         head.getRound(),
         head.getLogId(),
         logId);
-    ListedKey listed = new ListedKey(head.getKey(), head.getRound(), state);
+    LogKeyEntry listed = new LogKeyEntry(head.getKey(), head.getRound(), state);
     markDirty(listed);
     return listed;
   }
 
   /** Logs the write that was just applied to the key's state, and runs {@code onSaved} later. */
-  public void appendWrite(ListedKey key, Runnable onSaved) {
+  public void appendWrite(LogKeyEntry key, Runnable onSaved) {
     if (!key.isServing()) {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
@@ -222,7 +222,7 @@ public final class LogWriter {
   }
 
   /** Ends the round with the next commit, after its last write. */
-  public void releaseKey(ListedKey key, Runnable onSaved) {
+  public void releaseKey(LogKeyEntry key, Runnable onSaved) {
     key.requestRelease(onSaved);
     markDirty(key);
   }
@@ -230,7 +230,7 @@ public final class LogWriter {
   /**
    * Unlists a released round, once some log has saved an acquire of {@code acquiredRound} (rule 9).
    */
-  public void dropKey(ListedKey key, long acquiredRound) {
+  public void dropKey(LogKeyEntry key, long acquiredRound) {
     checkInvariant(
         acquiredRound > key.getRound(),
         "rule 9: key=%s round=%d is dropped for an acquire of round %d",
@@ -345,7 +345,7 @@ public final class LogWriter {
     cancelTimer();
   }
 
-  private void markDirty(ListedKey key) {
+  private void markDirty(LogKeyEntry key) {
     if (!key.dirty) {
       key.dirty = true;
       dirtyKeys.add(key);
@@ -517,7 +517,7 @@ public final class LogWriter {
   private UnsavedBatch appendBatch() {
     List<LoggedKey> advancedKeys = new ArrayList<>(dirtyKeys.size());
     for (DeferredWrites writes : storedDeferredWrites) {
-      ListedKey key = writes.key();
+      LogKeyEntry key = writes.key();
       if (key.deferred && writes.lastVersion() > key.getLoggedVersion()) {
         key.deferred = false;
         key.markLogged(Listing.LISTING_ACQUIRED, writes.lastVersion());
@@ -528,15 +528,15 @@ public final class LogWriter {
     storedDeferredWrites.clear();
     // Only runs have the large writes, and the saved root may not reference them (rule 13).
     List<RunReference> runs = advancedKeys.isEmpty() ? List.of() : runSet.getReferences();
-    List<ListedKey> keys = dirtyKeys;
+    List<LogKeyEntry> keys = dirtyKeys;
     dirtyKeys = new ArrayList<>();
     Batch batch = new Batch(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       if (i % CpuCache.GROUP_SIZE == 0) {
         int end = Math.min(keys.size(), i + CpuCache.GROUP_SIZE);
-        ListedKey.touchRecords(keys.subList(i, end).toArray(ListedKey[]::new));
+        LogKeyEntry.touchRecords(keys.subList(i, end).toArray(LogKeyEntry[]::new));
       }
-      ListedKey key = keys.get(i);
+      LogKeyEntry key = keys.get(i);
       key.dirty = false;
       boolean wasDeferred = key.deferred;
       int maxRecordBytes = computeMaxRecordBytes(runSet.getBatchBytes() + batch.getSizeBytes());

@@ -3,7 +3,7 @@ package io.orgledger.internal.log;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.log.ListedKey.EncodedRecord;
+import io.orgledger.internal.log.LogKeyEntry.EncodedRecord;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.store.ObjectFormat;
@@ -40,7 +40,7 @@ final class RunBuilder {
   private int previousSliceBytes;
 
   /** The run has every write of a deferred key up to {@code lastVersion}. */
-  record DeferredWrites(ListedKey key, long lastVersion) {}
+  record DeferredWrites(LogKeyEntry key, long lastVersion) {}
 
   /** An encoded run. */
   record Output(
@@ -111,10 +111,10 @@ final class RunBuilder {
   private void touchGroup() {
     Segment inputKeys = inputs.getKeys();
     var encodedKeys =
-        new ListedKey[Math.min(inputKeys.getKeyCount() - position, CpuCache.GROUP_SIZE)];
+        new LogKeyEntry[Math.min(inputKeys.getKeyCount() - position, CpuCache.GROUP_SIZE)];
     int sum = 0;
     for (int offset = 0; offset < encodedKeys.length; offset++) {
-      ListedKey key = inputKeys.getKey(position + offset);
+      LogKeyEntry key = inputKeys.getKey(position + offset);
       EncodedRecord record = inputs.findReusableRecord(position + offset);
       if (record == null) {
         encodedKeys[offset] = key;
@@ -123,7 +123,7 @@ final class RunBuilder {
       }
     }
     CpuCache.consumeValue(sum);
-    ListedKey.touchRecords(encodedKeys);
+    LogKeyEntry.touchRecords(encodedKeys);
   }
 
   private void copyRecord(EncodedRecord record, WireBuffer slice) {
@@ -142,7 +142,7 @@ final class RunBuilder {
         slice.getLength() - start);
   }
 
-  private void encodeKey(ListedKey key, long inputVersion, WireBuffer slice) {
+  private void encodeKey(LogKeyEntry key, long inputVersion, WireBuffer slice) {
     int start = slice.getLength();
     long afterVersion = key.clampAfterVersion(inputVersion);
     long lastVersion = key.getVersion();
@@ -164,7 +164,7 @@ final class RunBuilder {
   }
 
   private void addEntry(
-      ListedKey key,
+      LogKeyEntry key,
       Listing listing,
       long afterVersion,
       long lastVersion,

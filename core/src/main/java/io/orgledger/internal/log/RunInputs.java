@@ -1,6 +1,6 @@
 package io.orgledger.internal.log;
 
-import io.orgledger.internal.log.ListedKey.EncodedRecord;
+import io.orgledger.internal.log.LogKeyEntry.EncodedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +34,7 @@ final class RunInputs {
     reusableRecords = new EncodedRecord[entryCount];
     for (int start = 0, end; start < entryCount; start = end) {
       int first = order[start];
-      ListedKey key = entries.getKey(first);
+      LogKeyEntry key = entries.getKey(first);
       long afterVersion = entries.getAfterVersion(first);
       for (end = start + 1; end < entryCount && entries.getKey(order[end]) == key; end++) {
         afterVersion = Math.min(afterVersion, entries.getAfterVersion(order[end]));

@@ -128,7 +128,7 @@ final class RunSet {
   }
 
   /** Has the next spill include the key's writes after its logged version. */
-  void deferKey(ListedKey key) {
+  void deferKey(LogKeyEntry key) {
     deferredKeys.addKey(key, key.getLoggedVersion());
   }
 

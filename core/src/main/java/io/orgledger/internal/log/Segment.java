@@ -7,23 +7,23 @@ import java.util.Arrays;
  * rewrite the segment from memory, so merging reads nothing from the store.
  */
 final class Segment {
-  private ListedKey[] keys;
+  private LogKeyEntry[] keys;
   // A copy of the keys' hashes, so that sorting does not miss the cache for each key.
   private long[] keyHashes;
   private long[] afterVersions;
   private int keyCount;
 
   Segment(int capacity) {
-    keys = new ListedKey[Math.max(1, capacity)];
+    keys = new LogKeyEntry[Math.max(1, capacity)];
     keyHashes = new long[keys.length];
     afterVersions = new long[keys.length];
   }
 
-  void addKey(ListedKey key, long afterVersion) {
+  void addKey(LogKeyEntry key, long afterVersion) {
     addKey(key, key.getKeyHash(), afterVersion);
   }
 
-  void addKey(ListedKey key, long keyHash, long afterVersion) {
+  void addKey(LogKeyEntry key, long keyHash, long afterVersion) {
     ensureCapacity(1);
     keys[keyCount] = key;
     keyHashes[keyCount] = keyHash;
@@ -50,7 +50,7 @@ final class Segment {
     return keyCount;
   }
 
-  ListedKey getKey(int index) {
+  LogKeyEntry getKey(int index) {
     return keys[index];
   }
 

@@ -20,11 +20,11 @@ final class UnsavedBatch {
   private final List<PendingWrite> writes;
 
   /** Listed for each commit: a reference from the long-lived key would dirty a card per write. */
-  record PendingWrite(ListedKey key, long version, Runnable onSaved) {}
+  record PendingWrite(LogKeyEntry key, long version, Runnable onSaved) {}
 
   /** The listing and version to which the batch advances {@code key}. */
-  record LoggedKey(ListedKey key, Listing listing, long version) {
-    LoggedKey(ListedKey key) {
+  record LoggedKey(LogKeyEntry key, Listing listing, long version) {
+    LoggedKey(LogKeyEntry key) {
       this(key, key.getLoggedListing(), key.getLoggedVersion());
     }
   }

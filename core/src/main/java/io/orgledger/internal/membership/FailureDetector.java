@@ -1,11 +1,17 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.TickClock.NEVER;
-import static io.orgledger.internal.membership.TickClock.PING_INTERVAL_TICKS;
+import static io.orgledger.internal.peer.TickClock.NEVER;
+import static io.orgledger.internal.peer.TickClock.PING_INTERVAL_TICKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.peer.Link;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.Overlay;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,7 +48,7 @@ final class FailureDetector {
   private final MemberTable table;
   private final Metrics metrics;
   private final LogSealer sealer;
-  private final LivenessChallenge challenge;
+  private final HeartbeatRequest challenge;
   private final Overlay overlay;
   private final PeerLinks links;
   private final RootHeartbeat heartbeat;
@@ -63,7 +69,7 @@ final class FailureDetector {
       Overlay overlay,
       PeerLinks links,
       LogSealer sealer,
-      LivenessChallenge challenge,
+      HeartbeatRequest challenge,
       RootHeartbeat heartbeat) {
     this.scheduler = scheduler;
     this.clock = clock;
@@ -118,7 +124,9 @@ final class FailureDetector {
       return true;
     }
     List<Member> unreachedMembers =
-        overlay.listSuccessors(Census.SAMPLE_SIZE).stream().filter(this::isUnreached).toList();
+        overlay.listSuccessors(ReachabilityCounter.SAMPLE_SIZE).stream()
+            .filter(this::isUnreached)
+            .toList();
     unreachedMembers.forEach(member -> links.probe(links.getLink(member)));
     return !unreachedMembers.isEmpty();
   }

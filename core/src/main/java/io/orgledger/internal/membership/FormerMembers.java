@@ -1,5 +1,9 @@
 package io.orgledger.internal.membership;
 
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
 import java.util.LinkedHashMap;
 import java.util.Map;

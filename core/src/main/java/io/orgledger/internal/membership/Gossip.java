@@ -1,10 +1,18 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.peer.TickClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.peer.Link;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberCodec;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.Overlay;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.Throttle;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.MemberUpdates;

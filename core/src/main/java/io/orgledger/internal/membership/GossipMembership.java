@@ -1,6 +1,6 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.peer.TickClock.NEVER;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,7 +11,17 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.health.HealthCheck;
+import io.orgledger.internal.health.LocalHealthSignals;
+import io.orgledger.internal.health.StallPredictor;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.peer.Link;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.peer.Overlay;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -38,7 +48,7 @@ import org.slf4j.LoggerFactory;
  *       partition, or peers cannot read its root.
  *   <li>{@code Joining}, {@code Serving} or {@code SelfSealing} to {@code Fenced}: the log is
  *       sealed. Peers do that to a log that takes too long to open.
- *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinGate} opens, unless draining.
+ *   <li>{@code Fenced} to {@code Joining}: the {@link RejoinPolicy} opens, unless draining.
  *   <li>Any phase to {@code Inactive}: {@link #leave}, a fatal error, or a fence while draining.
  * </ul>
  */
@@ -69,12 +79,12 @@ public final class GossipMembership implements Membership {
       RootHeartbeat heartbeat,
       FailureDetector detector,
       PartitionRule partitionRule,
-      Standby standby)
+      WarmUpPhase warmUp)
       implements Phase {}
 
   private record SelfSealing(String cause, long winnerLogId, long startTick) implements Phase {}
 
-  private record Fenced(RejoinGate gate) implements Phase {}
+  private record Fenced(RejoinPolicy gate) implements Phase {}
 
   private final Lifetime lifetime = new Lifetime();
   private final Scheduler processScheduler;
@@ -92,10 +102,10 @@ public final class GossipMembership implements Membership {
   private final LogSealer sealer;
   private final MemberDirectory directory;
   private final Overlay overlay;
-  private final LivenessChallenge challenge;
+  private final HeartbeatRequest challenge;
   private final MessageReceiver receiver;
   private final StallPredictor stalls;
-  private final Symptoms symptoms;
+  private final LocalHealthSignals healthSignals;
   private final HealthCheck health;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
 
@@ -135,7 +145,7 @@ public final class GossipMembership implements Membership {
     sealer = new LogSealer(storeClient, table, settings, metrics, this::getHost, this::onLogSealed);
     directory = new MemberDirectory(scheduler, storeClient, table, settings, sealer, this::fail);
     challenge =
-        new LivenessChallenge(
+        new HeartbeatRequest(
             scheduler,
             lifetime,
             clock,
@@ -146,8 +156,9 @@ public final class GossipMembership implements Membership {
             this::onChallenger);
 
     stalls = new StallPredictor(scheduler, clock);
-    symptoms =
-        new Symptoms(scheduler, clock, store, localMember, () -> getHost().getCommitStallNanos());
+    healthSignals =
+        new LocalHealthSignals(
+            scheduler, clock, store, localMember, () -> getHost().getCommitStallNanos());
     health =
         new HealthCheck(
             clock,
@@ -157,7 +168,7 @@ public final class GossipMembership implements Membership {
             localMember,
             overlay,
             links,
-            symptoms,
+            healthSignals,
             stalls,
             metrics);
     receiver =
@@ -236,7 +247,7 @@ public final class GossipMembership implements Membership {
   @Override
   public boolean isSuspected(long logId) {
     return phase instanceof Serving serving
-        && !symptoms.isCommitStalled()
+        && !healthSignals.isCommitStalled()
         && serving.detector().isSuspected(logId);
   }
 
@@ -306,7 +317,7 @@ public final class GossipMembership implements Membership {
         };
     addProblem.accept(Problem.Kind.UNHEALTHY, findFault());
     addProblem.accept(Problem.Kind.IMPAIRED, health.findSharedSymptom());
-    addProblem.accept(Problem.Kind.SLOW_THREAD, symptoms.describeSlowThread());
+    addProblem.accept(Problem.Kind.SLOW_THREAD, healthSignals.describeSlowThread());
   }
 
   /** Before its first log the replica cannot be answered, so it must forward nothing. */
@@ -418,7 +429,7 @@ public final class GossipMembership implements Membership {
             detector,
             new PartitionRule(
                 clock, localMember, table, overlay, links, getHost(), detector, stalls),
-            new Standby(
+            new WarmUpPhase(
                 clock, localMember, table, gossip, links, detector, settings.standbyNanos())));
     viewLoaded = false;
     hasOpenedLog = true;
@@ -445,11 +456,11 @@ public final class GossipMembership implements Membership {
     }
     Member self = localMember.getMember();
     Member.State next =
-        self.state().compareTo(Member.State.JOINED) < 0 ? serving.standby().findNextState() : null;
+        self.state().compareTo(Member.State.JOINED) < 0 ? serving.warmUp().findNextState() : null;
     if (next != null) {
       recordState(self.logId(), next);
     }
-    if (!viewLoaded && serving.standby().knowsStates()) {
+    if (!viewLoaded && serving.warmUp().knowsStates()) {
       viewLoaded = true;
       hasLoadedView = true;
       getHost().onViewLoaded();
@@ -460,7 +471,7 @@ public final class GossipMembership implements Membership {
     scheduler.schedule(clock.tickNanos, this::runTick);
     clock.advanceTick();
     stalls.onTick();
-    symptoms.onTick();
+    healthSignals.onTick();
     if (hasOpenedLog && !(phase instanceof Inactive)) {
       health.onTick();
     }
@@ -506,7 +517,7 @@ public final class GossipMembership implements Membership {
     if (getHost().hasReceivedRequest()) {
       stalls.recordActivity();
     }
-    serving.heartbeat().beginTick(symptoms.isCommitStalled());
+    serving.heartbeat().beginTick(healthSignals.isCommitStalled());
     challenge.pollIfDue(serving.heartbeat());
     serving.detector().onTick();
     Link winner = serving.partitionRule().findWinner();
@@ -516,15 +527,15 @@ public final class GossipMembership implements Membership {
     }
     serving.heartbeat().endTick();
     if (viewLoaded) {
-      serving.standby().connectToMembers(localMember.getMember().state());
+      serving.warmUp().connectToMembers(localMember.getMember().state());
     }
     advanceOwnState();
   }
 
   private boolean isStoreLost() {
     return phase instanceof Serving
-        ? symptoms.isStoreLost()
-        : symptoms.hasSilentShard(clock.sealWaitTicks);
+        ? healthSignals.isStoreLost()
+        : healthSignals.hasSilentShard(clock.sealWaitTicks);
   }
 
   /** Links may stall for as long as a process, so a shorter silence does not count. */
@@ -605,7 +616,7 @@ public final class GossipMembership implements Membership {
         draining
             ? new Inactive()
             : new Fenced(
-                new RejoinGate(
+                new RejoinPolicy(
                     scheduler,
                     clock,
                     table,

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;

@@ -3,6 +3,10 @@ package io.orgledger.internal.membership;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.peer.MemberCodec;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.peer.Throttle;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;

@@ -3,7 +3,13 @@ package io.orgledger.internal.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.health.HealthCheck;
+import io.orgledger.internal.health.StallPredictor;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.peer.DuplicateFilter;
+import io.orgledger.internal.peer.MemberCodec;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.OwnershipMessage;

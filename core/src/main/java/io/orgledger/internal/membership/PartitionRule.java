@@ -1,7 +1,14 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.peer.TickClock.NEVER;
 
+import io.orgledger.internal.health.StallPredictor;
+import io.orgledger.internal.peer.Link;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.Overlay;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Reachability;
 import java.util.ArrayList;
@@ -51,7 +58,7 @@ final class PartitionRule {
   private final FailureDetector detector;
   private final StallPredictor stalls;
 
-  private @Nullable Census census;
+  private @Nullable ReachabilityCounter reachability;
   private boolean lostWarmLink;
   private long lastRivalTick = NEVER;
 
@@ -77,7 +84,7 @@ final class PartitionRule {
   /** Runs once per tick. Returns the link to a member that this replica must yield to, or null. */
   @Nullable Link findWinner() {
     List<RootWatch> rivals = new ArrayList<>();
-    boolean needsCensus = false;
+    boolean needsReachabilityCount = false;
     for (RootWatch watch : detector.getWatches()) {
       Link link = watch.link;
       long silentTicks = link.getSilentTicks(clock.getTick());
@@ -86,29 +93,29 @@ final class PartitionRule {
         rivals.add(watch);
         lastRivalTick = clock.getTick();
         lostWarmLink |= isWarm;
-        needsCensus |= isConfirmed() || silentTicks >= COLD_CENSUS_TICKS;
+        needsReachabilityCount |= isConfirmed() || silentTicks >= COLD_CENSUS_TICKS;
       }
       // Counting before the root is known to advance has the count published by then.
-      needsCensus |=
+      needsReachabilityCount |=
           links.isReportedWinner(link)
               || (isWarm && detector.isSilent(link) && !link.refused && !watch.isPresumedDead());
     }
-    if (!needsCensus) {
+    if (!needsReachabilityCount) {
       if (detector.getWatches().isEmpty() && clock.getTicksSince(lastRivalTick) > LINGER_TICKS) {
-        endCensus();
+        endReachabilityCount();
       }
       return null;
     }
-    if (census == null) {
-      census = new Census(clock, localMember, table, overlay, links);
+    if (reachability == null) {
+      reachability = new ReachabilityCounter(clock, localMember, table, overlay, links);
     }
-    census.updateCount(lostWarmLink);
-    host.setReachability(census.getReachability());
-    return census.hasAnswers() ? compareSides(census, rivals) : null;
+    reachability.updateCount(lostWarmLink);
+    host.setReachability(reachability.getReachability());
+    return reachability.hasAnswers() ? compareSides(reachability, rivals) : null;
   }
 
-  private @Nullable Link compareSides(Census ownCensus, List<RootWatch> rivals) {
-    Side ownSide = new Side(ownCensus.getReachability(), localMember.getMember().logId());
+  private @Nullable Link compareSides(ReachabilityCounter ownReachability, List<RootWatch> rivals) {
+    Side ownSide = new Side(ownReachability.getReachability(), localMember.getMember().logId());
     int ownCount = ownSide.reachability().getMemberCount();
     Link expectedWinner = null;
     Link winner = null;
@@ -126,11 +133,11 @@ final class PartitionRule {
       if (silentTicks < 0) {
         continue;
       }
-      ownCensus.includeAllMembers();
+      ownReachability.includeAllMembers();
       // One member of tolerance, for a join that only the other side has seen.
       boolean overlaps = ownCount + otherCount > table.getRing().size() + 1;
       long minSilentTicks = getMinSilentTicks(rival.link, ownCount);
-      if (ownCensus.isSettled()
+      if (ownReachability.isSettled()
           && silentTicks >= Math.max(minSilentTicks, overlaps ? OVERLAP_YIELD_TICKS : 0)) {
         winner = rival.link;
       }
@@ -139,7 +146,7 @@ final class PartitionRule {
       // Its receivers wait for the last suspicion timeout themselves.
       if (!overlaps
           && isConfirmed()
-          && ownCensus.isUnbiased()
+          && ownReachability.isUnbiased()
           && (links.isReportedWinner(rival.link)
               || silentTicks >= minSilentTicks - clock.suspicionTicks)) {
         expectedWinner = rival.link;
@@ -183,9 +190,9 @@ final class PartitionRule {
     }
   }
 
-  private void endCensus() {
+  private void endReachabilityCount() {
     lostWarmLink = false;
-    census = null;
+    reachability = null;
     // A count from before a partition would make both of its sides yield.
     host.setReachability(Reachability.getDefaultInstance());
   }

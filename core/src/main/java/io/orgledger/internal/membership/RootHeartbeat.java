@@ -1,6 +1,8 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.peer.TickClock.NEVER;
+
+import io.orgledger.internal.peer.TickClock;
 
 /**
  * Advances the root of one open log on request, and measures the time during which that works. A

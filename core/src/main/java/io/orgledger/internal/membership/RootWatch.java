@@ -1,7 +1,9 @@
 package io.orgledger.internal.membership;
 
-import static io.orgledger.internal.membership.TickClock.NEVER;
+import static io.orgledger.internal.peer.TickClock.NEVER;
 
+import io.orgledger.internal.peer.Link;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.proto.Reachability;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ final class RootWatch {
 
   private final TickClock clock;
   private final LogSealer sealer;
-  private final LivenessChallenge challenge;
+  private final HeartbeatRequest challenge;
   private final RootHeartbeat heartbeat;
   private final Policy policy;
 
@@ -55,7 +57,7 @@ final class RootWatch {
   RootWatch(
       TickClock clock,
       LogSealer sealer,
-      LivenessChallenge challenge,
+      HeartbeatRequest challenge,
       RootHeartbeat heartbeat,
       Policy policy,
       Link link,

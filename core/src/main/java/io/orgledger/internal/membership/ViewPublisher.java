@@ -4,6 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.peer.Throttle;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.ArrayList;

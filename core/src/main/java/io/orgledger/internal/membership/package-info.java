@@ -1,2 +1,2 @@
-/** Views, rendezvous hashing, failure detection, seals of dead logs, and peer messaging. */
+/** Gossip, views, failure detection and the seals of dead logs. */
 package io.orgledger.internal.membership;

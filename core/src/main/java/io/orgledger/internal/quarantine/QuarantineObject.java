@@ -77,7 +77,7 @@ public final class QuarantineObject {
           entries.removeIf(
               other ->
                   !isEffective(other)
-                      && !Trials.isPassedTrial(other)
+                      && !HalfOpenPolicy.isPassedTrial(other)
                       && other.getTimeMillis() < expiryMillis);
           List<QuarantineEntry> sameEntries = entries.stream().filter(isSame).toList();
           if (sameEntries.stream().anyMatch(other -> other.getProvisionalProcessId() == 0)) {
@@ -90,7 +90,10 @@ public final class QuarantineObject {
             addProvisionalEntry(entries, sameEntries, entry);
           }
           if (entries.size() > MAX_ENTRY_COUNT) {
-            entries.stream().filter(Trials::isPassedTrial).findFirst().ifPresent(entries::remove);
+            entries.stream()
+                .filter(HalfOpenPolicy::isPassedTrial)
+                .findFirst()
+                .ifPresent(entries::remove);
           }
         },
         callback);
@@ -108,8 +111,9 @@ public final class QuarantineObject {
     QuarantineEntry.Builder added = entry.toBuilder();
     List<QuarantineEntry> replacedEntries = new ArrayList<>();
     for (QuarantineEntry other : sameEntries) {
-      added.setEarlierTrialCount(Math.max(added.getEarlierTrialCount(), Trials.countTrials(other)));
-      if (Trials.isPassedTrial(other)) {
+      added.setEarlierTrialCount(
+          Math.max(added.getEarlierTrialCount(), HalfOpenPolicy.countTrials(other)));
+      if (HalfOpenPolicy.isPassedTrial(other)) {
         continue;
       }
       boolean isSameInput = other.getInputHash() == entry.getInputHash();
@@ -141,13 +145,13 @@ public final class QuarantineObject {
         entries ->
             entries.replaceAll(
                 entry ->
-                    entry.getKey().equals(key) && Trials.isRunningTrial(entry, processId)
-                        ? Trials.passTrial(entry)
+                    entry.getKey().equals(key) && HalfOpenPolicy.isRunningTrial(entry, processId)
+                        ? HalfOpenPolicy.passTrial(entry)
                         : entry),
         callback);
   }
 
-  /** See {@link Trials.Recorder}. */
+  /** See {@link HalfOpenPolicy.Recorder}. */
   public void replaceEntry(QuarantineEntry expected, QuarantineEntry next, Callback callback) {
     updateEntries(
         entries -> {

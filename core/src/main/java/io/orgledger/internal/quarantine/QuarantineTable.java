@@ -55,7 +55,7 @@ public final class QuarantineTable {
   /** The entries whose replacement has been requested since the last poll. */
   private final Set<QuarantineEntry> replacedEntries = new HashSet<>();
 
-  private Trials.Recorder trialRecorder = (expected, next) -> {};
+  private HalfOpenPolicy.Recorder trialRecorder = (expected, next) -> {};
   private List<QuarantineEntry> storedEntries = List.of();
   private @Nullable String etag;
   private @Nullable Runnable loadCallback;
@@ -84,8 +84,8 @@ public final class QuarantineTable {
     pollObject();
   }
 
-  /** Enables {@link Trials}. */
-  public void setTrialRecorder(Trials.Recorder recorder) {
+  /** Enables {@link HalfOpenPolicy}. */
+  public void setTrialRecorder(HalfOpenPolicy.Recorder recorder) {
     trialRecorder = recorder;
   }
 
@@ -111,8 +111,8 @@ public final class QuarantineTable {
       String key, String operation, @Nullable ByteString input) {
     QuarantineEntry preventingEntry = null;
     for (QuarantineEntry entry : findEntries(key, operation)) {
-      if (Trials.isDue(entry, scheduler.getWallMillis())) {
-        replaceEntry(entry, Trials.startTrial(entry, processId, scheduler.getWallMillis()));
+      if (HalfOpenPolicy.isDue(entry, scheduler.getWallMillis())) {
+        replaceEntry(entry, HalfOpenPolicy.startTrial(entry, processId, scheduler.getWallMillis()));
       }
       if (input == null
           || entry.getInputHash() == 0
@@ -199,8 +199,8 @@ public final class QuarantineTable {
     indexEntries();
     replacedEntries.clear();
     for (QuarantineEntry entry : storedEntries) {
-      if (Trials.hasPassed(entry, processId, scheduler.getWallMillis())) {
-        replaceEntry(entry, Trials.passTrial(entry));
+      if (HalfOpenPolicy.hasPassed(entry, processId, scheduler.getWallMillis())) {
+        replaceEntry(entry, HalfOpenPolicy.passTrial(entry));
       }
     }
     Runnable callback = loadCallback;

@@ -3,10 +3,10 @@ package io.orgledger.internal.routing;
 import io.orgledger.internal.base.QueueLimit;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.log.EarlyConfirmation;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.state.PagePins;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

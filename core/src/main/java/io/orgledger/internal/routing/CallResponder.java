@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.proto.Answer;
+import io.orgledger.internal.proto.ForwardResponse;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.routing.Call.Location;
@@ -79,7 +79,7 @@ final class CallResponder {
             && call.unresolvedCount > 0
             && call.isWrite()
             && !response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
-    sendAnswer(call, uncertain ? Refusals.toUnknown(response) : response, retry);
+    sendAnswer(call, uncertain ? ErrorResponses.toUnknown(response) : response, retry);
   }
 
   /** Sends an answer without any bookkeeping, which suffices for a call that was not admitted. */
@@ -91,7 +91,7 @@ final class CallResponder {
     outbox
         .getMessage(call.senderLogId, response.getResult().size())
         .addAnswers(
-            Answer.newBuilder()
+            ForwardResponse.newBuilder()
                 .setForwardId(call.senderForwardId)
                 .setAttempt(call.senderAttempt)
                 .setRetry(retry)

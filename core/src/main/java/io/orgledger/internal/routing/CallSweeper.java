@@ -99,7 +99,7 @@ final class CallSweeper {
     if (membership.isCutOff()) {
       for (Call call : pending.selectCalls(call -> !call.isAnswered())) {
         cutOffCount.increment();
-        responder.expireCall(call, Refusals.CUT_OFF, true);
+        responder.expireCall(call, ErrorResponses.CUT_OFF, true);
       }
     }
     long nowNanos = scheduler.getNanos();
@@ -107,7 +107,7 @@ final class CallSweeper {
     for (Call call : selectOverdueCalls(nowNanos)) {
       if (nowNanos - call.deadlineNanos >= 0) {
         timeoutCount.increment();
-        responder.expireCall(call, Refusals.TIMEOUT, false);
+        responder.expireCall(call, ErrorResponses.TIMEOUT, false);
       } else {
         unresponsiveLogIds.add(call.targetLogId);
         if (nowNanos - call.sentNanos > RESEND_NANOS.getDelay(call.attempt - 1)) {

@@ -10,8 +10,8 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.proto.Answer;
 import io.orgledger.internal.proto.Forward;
+import io.orgledger.internal.proto.ForwardResponse;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
@@ -45,7 +45,7 @@ public final class Router {
   private final ForwardTable forwardedCalls = new ForwardTable();
   private final CallResponder responder;
   private final CallSweeper sweeper;
-  private final StuckExplanations stuckExplanations;
+  private final ExplainTimeoutHandler explainTimeouts;
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter forwardNanos;
   private final Metrics.Counter overloadCount;
@@ -77,7 +77,7 @@ public final class Router {
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
     responder = new CallResponder(scheduler, admission, pending, forwardedCalls, outbox);
 
-    stuckExplanations = new StuckExplanations(scheduler, metrics.getProblems(), responder);
+    explainTimeouts = new ExplainTimeoutHandler(scheduler, metrics.getProblems(), responder);
     sweeper =
         new CallSweeper(scheduler, membership, pending, responder, outbox, this::route, metrics);
     metrics.setGauge("pending_requests", pending::getCount);
@@ -98,7 +98,7 @@ public final class Router {
       sweeper.recordAnswer(senderLogId);
     }
     touchCalls(message.getAnswersList());
-    for (Answer answer : message.getAnswersList()) {
+    for (ForwardResponse answer : message.getAnswersList()) {
       handleAnswer(answer, nowNanos);
     }
     for (Forward forward : message.getForwardsList()) {
@@ -166,7 +166,7 @@ public final class Router {
                 call.location == Location.LOCAL
                     && call.isWrite()
                     && call.request.getInput().size() > maxInputBytes)
-        .forEach(call -> completeCall(call, Refusals.createTooLarge(reason)));
+        .forEach(call -> completeCall(call, ErrorResponses.createTooLarge(reason)));
   }
 
   public int getPendingCount() {
@@ -198,7 +198,7 @@ public final class Router {
     localKeys = null;
     pending
         .selectCalls(call -> true)
-        .forEach(call -> responder.finishCall(call, Refusals.STOPPED, true));
+        .forEach(call -> responder.finishCall(call, ErrorResponses.STOPPED, true));
     outbox.flush();
   }
 
@@ -208,18 +208,18 @@ public final class Router {
 
   private void admitCall(Call call) {
     if (!accepting) {
-      responder.sendAnswer(call, Refusals.STOPPED, true);
+      responder.sendAnswer(call, ErrorResponses.STOPPED, true);
     } else if (membership.isCutOff()) {
       cutOffCount.increment();
-      responder.sendAnswer(call, Refusals.CUT_OFF, true);
+      responder.sendAnswer(call, ErrorResponses.CUT_OFF, true);
     } else if (!pending.tryAdd(call)) {
       overloadCount.increment();
-      responder.sendAnswer(call, Refusals.OVERLOADED, false);
+      responder.sendAnswer(call, ErrorResponses.OVERLOADED, false);
     } else {
       hasAdmittedCall = true;
       lastAdmissionNanos = scheduler.getEventNanos();
       sweeper.watchDeadline(call);
-      stuckExplanations.watchCall(call);
+      explainTimeouts.watchCall(call);
       arrivedCalls.add(call);
       if (arrivedCalls.size() == CpuCache.GROUP_SIZE) {
         routeArrivedCalls();
@@ -288,11 +288,11 @@ public final class Router {
 
   /** Returns a peer's call to it, and retries a local one shortly. */
   private void postponeCall(Call call) {
-    if (stuckExplanations.tryAnswer(call)) {
+    if (explainTimeouts.tryAnswer(call)) {
       return;
     }
     if (call.callback == null) {
-      responder.finishCall(call, Refusals.NO_OWNER, true);
+      responder.finishCall(call, ErrorResponses.NO_OWNER, true);
     } else {
       delayCall(call);
     }
@@ -317,7 +317,7 @@ public final class Router {
       return;
     }
     if (!admission.tryQueueForPeer(call, logId)) {
-      refuseCall(call, Refusals.OVERLOADED);
+      refuseCall(call, ErrorResponses.OVERLOADED);
       return;
     }
     if (call.forwardId == 0) {
@@ -342,10 +342,10 @@ public final class Router {
                 .setRequest(call.request));
   }
 
-  private void touchCalls(List<Answer> answers) {
+  private void touchCalls(List<ForwardResponse> answers) {
     int sum = 0;
     for (int index = 0; index < answers.size(); index++) {
-      Answer answer = answers.get(index);
+      ForwardResponse answer = answers.get(index);
       Call call = forwardedCalls.findCall(answer.getForwardId());
       sum +=
           answer.getResponse().getStatusValue() + (call == null || call.callback == null ? 0 : 1);
@@ -353,7 +353,7 @@ public final class Router {
     CpuCache.consumeValue(sum);
   }
 
-  private void handleAnswer(Answer answer, long nowNanos) {
+  private void handleAnswer(ForwardResponse answer, long nowNanos) {
     Call call = forwardedCalls.findCall(answer.getForwardId());
     if (call == null) {
       return;
@@ -374,7 +374,7 @@ public final class Router {
       }
     } else if (call.isWrite()
         && call.unresolvedCount > 0
-        && Refusals.isOverloaded(answer.getResponse())) {
+        && ErrorResponses.isOverloaded(answer.getResponse())) {
       // The outcome would be unknown, so the call waits for an earlier attempt or the next resend.
       return;
     } else if (latest || !(CallResponder.isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
@@ -382,7 +382,7 @@ public final class Router {
       if (tryRetainResult(call, answer.getResponse())) {
         completeCall(call, answer.getResponse());
       } else if (!call.isWrite()) {
-        completeCall(call, Refusals.OVERLOADED);
+        completeCall(call, ErrorResponses.OVERLOADED);
       } else if (latest) {
         // The write is saved, and a resend gets its result again.
         delayCall(call);
@@ -406,7 +406,7 @@ public final class Router {
   public boolean tryQueueForLoad(Call call) {
     boolean isAdmitted = admission.tryQueueForLoad(call);
     if (!isAdmitted) {
-      refuseCall(call, Refusals.COLD_KEY_BACKLOG);
+      refuseCall(call, ErrorResponses.COLD_KEY_BACKLOG);
     }
     return isAdmitted;
   }
@@ -418,7 +418,7 @@ public final class Router {
   public void markStalled(List<Call> calls) {
     for (Call call : List.copyOf(calls)) {
       if (!admission.tryMarkStalled(call) && !call.isAnswered()) {
-        refuseCall(call, Refusals.COLD_KEY_BACKLOG);
+        refuseCall(call, ErrorResponses.COLD_KEY_BACKLOG);
       }
     }
   }
@@ -430,8 +430,8 @@ public final class Router {
 
   /** Counts and sends a refusal for lack of capacity. */
   public void refuseCall(Call call, Response refusal) {
-    (refusal.equals(Refusals.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
-    if (refusal.equals(Refusals.MEMORY_FULL)) {
+    (refusal.equals(ErrorResponses.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
+    if (refusal.equals(ErrorResponses.MEMORY_FULL)) {
       admission.onMemoryFull();
     }
     completeCall(call, refusal);

@@ -1,7 +1,12 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.page.IdRecords;
+import io.orgledger.internal.page.Item;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.requestid.IdBuffer;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.tree.EntryBuffer;
 import java.util.List;
 
 /** Validates a log record's delta, and applies it to a key's buffers. */

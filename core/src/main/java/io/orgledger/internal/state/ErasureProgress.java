@@ -4,6 +4,7 @@ import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.requestid.IdRunWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

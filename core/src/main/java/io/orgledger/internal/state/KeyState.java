@@ -3,12 +3,23 @@ package io.orgledger.internal.state;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.LoadResult;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
+import io.orgledger.internal.requestid.RequestBatch;
+import io.orgledger.internal.requestid.RequestLookup;
+import io.orgledger.internal.requestid.RewriteStatus;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.util.List;
 import java.util.Map;
@@ -77,11 +88,11 @@ public interface KeyState {
   long getChangeOverheadBytes();
 
   /** Estimates the heap of the writes up to the base version that are in the head, not in pages. */
-  long getCarriedBytes();
+  long getUnflushedHeadBytes();
 
   /** Estimates the heap of the writes that {@link #encodeSnapshot} encodes. */
   default long getBufferBytes() {
-    return getLogBytes() + getChangeOverheadBytes() + getCarriedBytes();
+    return getLogBytes() + getChangeOverheadBytes() + getUnflushedHeadBytes();
   }
 
   /** Estimates the heap that this object retains outside the page cache, in constant time. */
@@ -107,14 +118,6 @@ public interface KeyState {
 
   /** Searches the request ids for an erasure of format 1, which then is {@link #getErasure}. */
   void searchFormat1Erasure(PagePins pins);
-
-  /** The progress of {@link #removeExpiredResults}. A checkpoint publishes the rewritten runs. */
-  enum RewriteStatus {
-    RUNNING,
-    /** A run waits for the cluster's clock or the search for collisions, or could not be read. */
-    DEFERRED,
-    FINISHED
-  }
 
   /** Returns whether a run remains in which {@link #searchFormat1Erasure} found expired results. */
   boolean hasExpiredResults();
@@ -272,36 +275,4 @@ public interface KeyState {
 
   /** {@code onPurged} must run once no log has a record of a write below {@code version}. */
   record PurgeLogs(long version, Runnable onPurged) implements ErasureStep {}
-
-  /**
-   * Request ids, possibly none, and the cursor of the next batch unless this is the last.
-   *
-   * @param old whether all were saved more than 24 hours ago
-   * @param resultExpiryMillis the epoch time at which those without a timestamp expire; {@link
-   *     Long#MAX_VALUE} for the buffer
-   */
-  record RequestBatch(
-      List<StoredRequest> requests,
-      boolean old,
-      long resultExpiryMillis,
-      OptionalLong nextCursor) {}
-
-  /** The outcome of {@link #loadPages}. */
-  sealed interface LoadResult permits Loaded, PageFailure {}
-
-  /** The outcome of {@link #prepareCheckpoint}. */
-  sealed interface CheckpointResult permits Checkpoint, PageFailure {}
-
-  /** The read can run again, and may then need further pages. */
-  record Loaded() implements LoadResult {}
-
-  /** A page that the current state references is absent, or else corrupt. */
-  record PageFailure(String reason, boolean absent) implements LoadResult, CheckpointResult {}
-
-  /**
-   * A snapshot whose pages are all stored. Run {@code onSaved} once the head is known to hold it:
-   * that moves the base version and deletes the dropped pages. If that never happens, discard the
-   * state.
-   */
-  record Checkpoint(Snapshot snapshot, Runnable onSaved) implements CheckpointResult {}
 }

@@ -5,6 +5,26 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.IdRecords;
+import io.orgledger.internal.page.IdWindows;
+import io.orgledger.internal.page.Item;
+import io.orgledger.internal.page.Layout;
+import io.orgledger.internal.page.LoadResult;
+import io.orgledger.internal.page.Loaded;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.Node;
+import io.orgledger.internal.page.PageAuditor;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.PageStore;
+import io.orgledger.internal.page.ScanRange;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.page.WarmHints;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.ErasureMark;
@@ -12,14 +32,22 @@ import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
-import io.orgledger.internal.state.KeyState.Checkpoint;
-import io.orgledger.internal.state.KeyState.CheckpointResult;
-import io.orgledger.internal.state.KeyState.LoadResult;
-import io.orgledger.internal.state.KeyState.Loaded;
-import io.orgledger.internal.state.KeyState.PageFailure;
-import io.orgledger.internal.state.KeyState.RequestBatch;
+import io.orgledger.internal.requestid.ExpiredResultRuns;
+import io.orgledger.internal.requestid.Format1ErasureSearch;
+import io.orgledger.internal.requestid.IdBuffer;
+import io.orgledger.internal.requestid.IdReader;
+import io.orgledger.internal.requestid.IdRunWriter;
+import io.orgledger.internal.requestid.RequestBatch;
+import io.orgledger.internal.requestid.RequestLookup;
+import io.orgledger.internal.requestid.RewriteStatus;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.time.TimeBounds;
+import io.orgledger.internal.tree.ChunkedItems;
+import io.orgledger.internal.tree.EntryBuffer;
+import io.orgledger.internal.tree.EntryReader;
+import io.orgledger.internal.tree.PagePreload;
+import io.orgledger.internal.tree.SizeLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -312,7 +340,7 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
-  public long getCarriedBytes() {
+  public long getUnflushedHeadBytes() {
     return entries.getBaseBytes() + ids.getBaseBytes();
   }
 
@@ -625,7 +653,7 @@ final class PagedKeyState implements KeyState {
   @Override
   public @Nullable Checkpoint prepareCheckpointWithoutPages(long round) {
     if (!mayRepackBuffer()
-        || getCarriedBytes() + getLogBytes() > pages.getSizeProbe().getMaxWriteBytes()) {
+        || getUnflushedHeadBytes() + getLogBytes() > pages.getSizeProbe().getMaxWriteBytes()) {
       return null;
     }
     lifecycle.beginCheckpoint(round, /* erasure= */ null, unused -> {});

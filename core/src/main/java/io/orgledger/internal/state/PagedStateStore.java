@@ -3,13 +3,24 @@ package io.orgledger.internal.state;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.Layout;
+import io.orgledger.internal.page.PageAddress;
+import io.orgledger.internal.page.PageAuditor;
+import io.orgledger.internal.page.PageCollector;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.PageStore;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.WriteSizeProbe;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
+import io.orgledger.internal.requestid.MergePermits;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
+import io.orgledger.internal.time.ClusterClock;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -17,9 +28,6 @@ import java.util.function.Consumer;
 
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
-  /** Follows {@code accountName} in the name of the account for the loads of failing keys. */
-  public static final String RETRY_ACCOUNT_SUFFIX = "_retries";
-
   private static final int WARM_BATCH_PAGE_COUNT = 32;
   private static final long STANDALONE_LOAD_BYTES = 128 << 20;
 
@@ -171,7 +179,7 @@ public final class PagedStateStore implements StateStore {
       StateImage image,
       Runnable onProgress,
       Consumer<Snapshot> onBuilt,
-      Consumer<KeyState.PageFailure> onFailure) {
+      Consumer<PageFailure> onFailure) {
     Runnable removeListener =
         pages.addTransferListener(
             pageKey -> {

@@ -1,11 +1,17 @@
 package io.orgledger.internal.state;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.IdRecords;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PageStore;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.Checkpoint;
-import io.orgledger.internal.state.KeyState.CheckpointResult;
-import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.requestid.IdCompactor;
+import io.orgledger.internal.requestid.IdRunWriter;
 import io.orgledger.internal.store.CorruptObjectException;
 import java.time.Duration;
 import java.util.function.Consumer;

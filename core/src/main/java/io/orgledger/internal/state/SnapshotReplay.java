@@ -1,11 +1,14 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.IdBlock;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.tree.ChunkedItems;
+import io.orgledger.internal.tree.ItemMerge;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

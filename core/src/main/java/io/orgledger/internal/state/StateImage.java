@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.ErasureMark;
 import java.util.Collections;
 import java.util.Iterator;

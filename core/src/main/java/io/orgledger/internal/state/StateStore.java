@@ -1,9 +1,11 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.time.ClusterClock;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,7 +49,7 @@ public interface StateStore {
       StateImage image,
       Runnable onProgress,
       Consumer<Snapshot> onBuilt,
-      Consumer<KeyState.PageFailure> onFailure);
+      Consumer<PageFailure> onFailure);
 
   /** Deletes the pages of earlier rounds that the head of {@code key} does not reach. */
   void collectPages(String key, Runnable onDone);

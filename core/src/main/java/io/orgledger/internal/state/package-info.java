@@ -1,2 +1,2 @@
-/** A key's state: the paged sorted map, the request-id index, and the writes not yet in pages. */
+/** A key's state, composed of the entry tree and the request-id index, and its checkpoints. */
 package io.orgledger.internal.state;

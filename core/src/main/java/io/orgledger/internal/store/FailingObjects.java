@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /**
  * The objects and shards whose requests have only failed for a second. Work that needs one of them
- * may wait for any time, so it must not hold a slot that other keys need. An entry outlives its
+ * may wait for any time, so it must not hold a permit that other keys need. An entry outlives its
  * fault if nothing repeats the request.
  */
 public final class FailingObjects {
@@ -119,7 +119,7 @@ public final class FailingObjects {
                     && nowNanos - entry.getValue().lastEndNanos() <= maxAgeNanos);
   }
 
-  /** Deletions may lack a permission while everything that holds a slot succeeds. */
+  /** Deletions may lack a permission while everything that holds a permit succeeds. */
   private static boolean isAwaited(Operation operation) {
     return operation.method() != Method.DELETE;
   }

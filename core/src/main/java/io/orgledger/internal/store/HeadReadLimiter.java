@@ -71,7 +71,7 @@ final class HeadReadLimiter {
           if (!(result instanceof Failed)) {
             updateLimit(sequence, scheduler.getNanos() - startNanos);
           } else if (lastFastSequence > sequence && sequence > decreaseSequence) {
-            // A later read was fast, so this one held its slot without loading the link.
+            // A later read was fast, so this one held its permit without loading the link.
             raiseLimit(1);
           }
           activeCount--;

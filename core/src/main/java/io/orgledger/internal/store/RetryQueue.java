@@ -20,7 +20,9 @@ final class RetryQueue {
   /** A request then fails unsent, so that its owner can release the work that nobody waits for. */
   private static final long QUEUE_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-  /** A failed request keeps its slot for this long, which bounds the rate of immediate failures. */
+  /**
+   * A failed request keeps its permit for this long, which bounds the rate of immediate failures.
+   */
   private static final long FAILURE_PAUSE_NANOS = MILLISECONDS.toNanos(50);
 
   private final Scheduler scheduler;
@@ -66,9 +68,9 @@ final class RetryQueue {
 
   void finishRequest(boolean isFailure) {
     if (isFailure) {
-      scheduler.schedule(FAILURE_PAUSE_NANOS, this::releaseSlot);
+      scheduler.schedule(FAILURE_PAUSE_NANOS, this::releasePermit);
     } else {
-      releaseSlot();
+      releasePermit();
     }
   }
 
@@ -76,7 +78,7 @@ final class RetryQueue {
     return entriesByDirectory.values().stream().mapToInt(Queue::size).sum();
   }
 
-  private void releaseSlot() {
+  private void releasePermit() {
     activeCount--;
     sendRequests();
   }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /**
  * The successor's side of a planned handoff. It warms its cache for a batch of proposed keys while
- * the holder still serves them, and then grants them. Each grant reserves a slot, so no released
+ * the holder still serves them, and then grants them. Each grant reserves a permit, so no released
  * key waits for its head put.
  */
 final class HandoffReceiver {
@@ -130,7 +130,7 @@ final class HandoffReceiver {
           hasGrantedKey = true;
           onKeyGranted.accept(key);
           grantedBatchesByKey.put(key, batch);
-          transfers.acquireSlot();
+          transfers.acquirePermit();
           stateStore.warmCache(
               key,
               hint,
@@ -152,7 +152,7 @@ final class HandoffReceiver {
     }
   }
 
-  /** Frees the slot of the key's grant for its takeover. */
+  /** Frees the permit of the key's grant for its takeover. */
   void onKeyOffered(String key) {
     queuedBatchesByKey.remove(key);
     Batch batch = grantedBatchesByKey.get(key);
@@ -163,7 +163,7 @@ final class HandoffReceiver {
 
   private void cancelGrant(String key, Batch batch) {
     if (grantedBatchesByKey.remove(key, batch)) {
-      transfers.releaseSlot();
+      transfers.releasePermit();
     }
   }
 }

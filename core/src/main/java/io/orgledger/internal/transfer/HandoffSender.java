@@ -54,7 +54,7 @@ final class HandoffSender {
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
   private final KeyTable keys;
-  private final Custody custody;
+  private final ReleasedRounds releasedRounds;
   private final PeerOutbox outbox;
   private final Metrics.Counter releaseCount;
   private final Map<String, Move> moves = new LinkedHashMap<>();
@@ -89,14 +89,14 @@ final class HandoffSender {
       TransferScheduler transfers,
       LocalPlacement placement,
       KeyTable keys,
-      Custody custody,
+      ReleasedRounds releasedRounds,
       PeerOutbox outbox,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
     this.keys = keys;
-    this.custody = custody;
+    this.releasedRounds = releasedRounds;
     this.outbox = outbox;
     releaseCount = metrics.getCounter("releases_total");
   }
@@ -107,7 +107,7 @@ final class HandoffSender {
     moves.clear();
     waitingMovesBySuccessor.clear();
     waitingCount = 0;
-    keys.getKeys().forEach(this::considerKey);
+    keys.getKeys().forEach(this::enqueueIfEligible);
     submitTask();
   }
 
@@ -121,7 +121,7 @@ final class HandoffSender {
       if (winner == null
           || winner.logId() != placement.getLogId()
           || moves.containsKey(held.getKey())) {
-        considerKey(held);
+        enqueueIfEligible(held);
       }
     }
     requesterLogIds.removeIf(logId -> !view.isLive(logId));
@@ -145,7 +145,7 @@ final class HandoffSender {
   }
 
   /** Brings the move of {@code held} in line with the view. */
-  void considerKey(HeldKey held) {
+  void enqueueIfEligible(HeldKey held) {
     long targetLogId =
         held.isReleaseRequested() ? 0 : placement.findTargetLogId(held.getListing().getKeyHash());
     Move previous = moves.get(held.getKey());
@@ -275,9 +275,9 @@ final class HandoffSender {
   }
 
   private void sendKey(HeldKey held, long successorLogId) {
-    custody.addKey(held.getListing());
+    releasedRounds.addKey(held.getListing());
     releaseCount.increment();
-    Offer offer = custody.createPlannedOffer(held, successorLogId);
+    Offer offer = releasedRounds.createPlannedOffer(held, successorLogId);
     outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }
 }

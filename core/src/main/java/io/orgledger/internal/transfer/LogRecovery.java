@@ -240,7 +240,7 @@ final class LogRecovery {
    * Takes the next step, and returns the number of keys that it offers. Those with a timer due soon
    * are offered even beyond {@code freeCount}.
    */
-  int proceed(int freeCount, long nowMillis) {
+  int runNextStep(int freeCount, long nowMillis) {
     urgentUntilMillis = nowMillis + RecoveryOfferSender.URGENT_WITHIN_MILLIS;
     if (phase != Phase.BUSY) {
       batchMemory.release();

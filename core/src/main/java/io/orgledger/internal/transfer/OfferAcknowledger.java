@@ -4,7 +4,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
@@ -26,11 +26,11 @@ final class OfferAcknowledger {
   }
 
   /** Acknowledges {@code offer} once the acquire of {@code laterRound} is saved. */
-  void acknowledgeOffer(Offer offer, ListedKey laterRound) {
+  void acknowledgeOffer(Offer offer, LogKeyEntry laterRound) {
     laterRound.runAfterAcquire(() -> sendAcknowledgement(offer, laterRound));
   }
 
-  private void sendAcknowledgement(Offer offer, ListedKey laterRound) {
+  private void sendAcknowledgement(Offer offer, LogKeyEntry laterRound) {
     checkInvariant(
         laterRound.isAcquireSaved(),
         "rule 9: key=%s round=%d is acknowledged before its acquire is saved",

@@ -110,7 +110,7 @@ final class Recoverer {
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
     // With a cached image, proceed calls admitRecovery synchronously, which may remove the entry.
     for (LogRecovery recovery : List.copyOf(recoveries.values())) {
-      freeCount -= recovery.proceed(freeCount, keys.getTimeMillis());
+      freeCount -= recovery.runNextStep(freeCount, keys.getTimeMillis());
     }
     updateDueKeyRecoveries(
         logIds.stream().filter(logId -> !recoveries.containsKey(logId)).toList());

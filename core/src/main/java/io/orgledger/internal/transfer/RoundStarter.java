@@ -10,8 +10,11 @@ import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
-import io.orgledger.internal.log.ListedKey;
+import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.HandoffEvent;
@@ -19,9 +22,6 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
-import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -48,7 +48,7 @@ final class RoundStarter {
   private final HeadStore heads;
   private final StateStore stateStore;
   private final KeyTable keys;
-  private final Custody custody;
+  private final ReleasedRounds releasedRounds;
   private final LongSupplier firstRound;
   private final HedgePolicy hedging;
   private final Metrics.Counter conflictCount;
@@ -98,7 +98,7 @@ final class RoundStarter {
       HeadStore heads,
       StateStore stateStore,
       KeyTable keys,
-      Custody custody,
+      ReleasedRounds releasedRounds,
       LongSupplier firstRound,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -107,7 +107,7 @@ final class RoundStarter {
     this.heads = heads;
     this.stateStore = stateStore;
     this.keys = keys;
-    this.custody = custody;
+    this.releasedRounds = releasedRounds;
     this.firstRound = firstRound;
     hedging = new HedgePolicy(log.getSettings().hedgeFraction());
     conflictCount = metrics.getCounter("takeover_conflicts_total");
@@ -171,7 +171,7 @@ final class RoundStarter {
       Consumer<@Nullable HeldKey> callback) {
     Attempt attempt = new Attempt(ended, takeoverStartNanos);
     // Each attempt copies the head to direct memory, and a rejected one reads it back.
-    attempt.mayHedge = finalState.getCarriedBytes() <= StateSettings.MAX_CARRIED_BYTES;
+    attempt.mayHedge = finalState.getUnflushedHeadBytes() <= StateSettings.MAX_CARRIED_BYTES;
     long hedgeDelayNanos =
         hedging.startPut() * (attempt.cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
     attempt.swap =
@@ -203,7 +203,7 @@ final class RoundStarter {
   private HeldKey addKey(StoredHead stored, KeyState state, Attempt attempt) {
     String key = stored.head().getKey();
     long round = stored.head().getRound();
-    ListedKey released = custody.findListing(key);
+    LogKeyEntry released = releasedRounds.findListing(key);
     long releasedRound = released == null ? 0 : released.getRound();
     checkInvariant(
         releasedRound < round,
@@ -222,7 +222,7 @@ final class RoundStarter {
             .setDurationNanos(scheduler.getNanos() - attempt.takeoverStartNanos)
             .build();
     HeldKey held = keys.addKey(stored, state, event);
-    held.getListing().runAfterAcquire(() -> custody.onAcquired(key, round));
+    held.getListing().runAfterAcquire(() -> releasedRounds.onAcquired(key, round));
     if (attempt.hedgedImmediately) {
       log.commitImmediately();
     }
@@ -237,7 +237,7 @@ final class RoundStarter {
         deltas,
         new ReplayCallback(
             log.getLifetime()::isActive,
-            state -> custody.releaseRound(stored.head(), state, onSaved),
+            state -> releasedRounds.releaseRound(stored.head(), state, onSaved),
             onCorrupt));
   }
 }

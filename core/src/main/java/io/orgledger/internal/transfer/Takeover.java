@@ -19,7 +19,7 @@ import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
-import io.orgledger.internal.routing.Refusals;
+import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -61,7 +61,7 @@ final class Takeover {
 
   private static final long SHARD_RETRY_NANOS = SECONDS.toNanos(1);
 
-  /** Lets a read of a failing log finish in its slot if it needs only readable runs. */
+  /** Lets a read of a failing log finish in its permit if it needs only readable runs. */
   private static final long UNRESERVED_READ_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   /** For this long after a failure, a large key yields its memory to the other keys. */
@@ -75,7 +75,7 @@ final class Takeover {
     IDLE,
     /** An offer or a hint waits for the pace. A call leads to QUEUED. */
     DEFERRED,
-    /** Waits for a slot. */
+    /** Waits for a permit. */
     QUEUED,
     /** Reads the head, and then its log unless the offer or the view says enough. */
     READING,
@@ -93,7 +93,7 @@ final class Takeover {
     /** The put won, nothing waits any more, or the stored state is corrupt. */
     FINISHED;
 
-    boolean hasSlot() {
+    boolean hasPermit() {
       return this == READING || this == REPLAYING || this == WRITING_HEAD;
     }
   }
@@ -137,8 +137,8 @@ final class Takeover {
 
   private long stepStartNanos;
 
-  /** False in a state that needs a slot while the step waits for a failing object. */
-  private boolean hasSlot;
+  /** False in a state that needs a permit while the step waits for a failing object. */
+  private boolean hasPermit;
 
   /** Whether this or an earlier step has waited for a failing object. */
   private boolean isStalled;
@@ -149,10 +149,10 @@ final class Takeover {
   /** The first of {@link #calls} that arrived before the current head read. */
   private int earlierCallCount;
 
-  /** The heap of the head that the current step reserves if it releases its slot. */
+  /** The heap of the head that the current step reserves if it releases its permit. */
   private long unreservedHeadBytes;
 
-  /** What the current step has reserved in place of its slot. */
+  /** What the current step has reserved in place of its permit. */
   private long reservedStepBytes;
 
   private long holderLogId;
@@ -224,11 +224,11 @@ final class Takeover {
       attempt.onCallWaiting();
     } else if (!isRunning()) {
       activityNanos = scheduler.getNanos();
-      waitForSlot();
+      waitForPermit();
     }
   }
 
-  private void waitForSlot() {
+  private void waitForPermit() {
     transitionTo(State.QUEUED);
     transfers.submitForRequest(activityNanos, createStartTask(this::isAwaited));
   }
@@ -295,7 +295,7 @@ final class Takeover {
     if (ended != null && !isWritingHead()) {
       takeOver(ended);
     } else if (state == State.AWAITING_OFFER) {
-      waitForSlot();
+      waitForPermit();
     } else if (!isRunning() || state == State.BACKING_OFF) {
       readHead();
     }
@@ -345,15 +345,15 @@ final class Takeover {
     return isRunning();
   }
 
-  /** Releases the expired calls, the slot of a step that keeps failing, and an idle takeover. */
+  /** Releases the expired calls, the permit of a step that keeps failing, and an idle takeover. */
   void runTick() {
     if (headMemory != null) {
       // The store has the head and its records, and other keys wait for their memory.
       abandonPutIfFailing();
     }
-    if (hasSlot && isStepFailing()) {
+    if (hasPermit && isStepFailing()) {
       isStalled = true;
-      releaseFailingSlot();
+      releaseFailingPermit();
     }
     if (!calls.isEmpty()) {
       if (isStalled) {
@@ -367,10 +367,10 @@ final class Takeover {
     }
   }
 
-  /** The slots also bound the memory of small heads and records. */
-  private void releaseFailingSlot() {
+  /** The permits also bound the memory of small heads and records. */
+  private void releaseFailingPermit() {
     if (tryReserveStep()) {
-      setSlot(false);
+      setPermit(false);
       if (readLogId != 0) {
         // The records are not in the heap yet, and takeOver reserves again.
         releaseHeadMemory();
@@ -394,7 +394,7 @@ final class Takeover {
     }
   }
 
-  /** Frees the slot and the records. */
+  /** Frees the permit and the records. */
   private void abandonLogRead() {
     if (calls.isEmpty()) {
       // The custodian repeats its offer.
@@ -428,7 +428,7 @@ final class Takeover {
     if (calls.isEmpty()) {
       deferStart(0, this::isAwaited);
     } else {
-      waitForSlot();
+      waitForPermit();
     }
   }
 
@@ -451,22 +451,22 @@ final class Takeover {
     }
   }
 
-  private void setSlot(boolean needsSlot) {
-    if (needsSlot && !hasSlot) {
-      transfers.acquireSlot();
-    } else if (hasSlot && !needsSlot) {
-      transfers.releaseSlot();
+  private void setPermit(boolean needsPermit) {
+    if (needsPermit && !hasPermit) {
+      transfers.acquirePermit();
+    } else if (hasPermit && !needsPermit) {
+      transfers.releasePermit();
     }
-    hasSlot = needsSlot;
+    hasPermit = needsPermit;
   }
 
   private void transitionTo(State newState) {
-    setSlot(newState.hasSlot());
+    setPermit(newState.hasPermit());
     readLogId = 0;
     earlierCallCount = 0;
     unreservedHeadBytes = 0;
     reservedStepBytes = 0;
-    if (!newState.hasSlot()) {
+    if (!newState.hasPermit()) {
       releaseHeadMemory();
     }
     state = newState;
@@ -537,7 +537,7 @@ final class Takeover {
               if (result instanceof Found found) {
                 decodeHead(found);
               } else if (result instanceof Failed) {
-                waitForSlot();
+                waitForPermit();
               } else {
                 readHead();
               }
@@ -605,7 +605,7 @@ final class Takeover {
         && !starter.admitsRequestedKey()
         && placement.getView().getSealedLogIds().contains(logId)) {
       // The refusal in putHead would come after a read of the log's indexes.
-      finish(null, call -> router.refuseCall(call, Refusals.TOO_MANY_KEYS));
+      finish(null, call -> router.refuseCall(call, ErrorResponses.TOO_MANY_KEYS));
     } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
       readLog(stored, isLive, ReadReservation.MAX_UNRESERVED_BYTES);
     } else if (isPrefetch) {
@@ -635,7 +635,7 @@ final class Takeover {
         OFFER_POLL_NANOS,
         () -> {
           if (mayReadLog(logId, hasOffer)) {
-            waitForSlot();
+            waitForPermit();
           } else {
             awaitOffer(logId, hasOffer);
           }
@@ -679,7 +679,7 @@ final class Takeover {
       retainHead(starter.foldRecords(stored, records.getDeltas(key)));
       if (wasLive && !placement.getView().isLive(logId) && !(calls.isEmpty() && offers.isEmpty())) {
         // The seal came after the read of the root.
-        waitForSlot();
+        waitForPermit();
       } else {
         forwardCalls(logId);
       }
@@ -726,9 +726,9 @@ final class Takeover {
   }
 
   /**
-   * Runs {@code next} with memory for a head and records of {@code sizeBytes}. The slots bound the
-   * memory of small keys. A large one waits for its own, without a slot. A key that has just failed
-   * gets memory only while no large takeover has any.
+   * Runs {@code next} with memory for a head and records of {@code sizeBytes}. The permits bound
+   * the memory of small keys. A large one waits for its own, without a permit. A key that has just
+   * failed gets memory only while no large takeover has any.
    */
   private void reserveMemory(long sizeBytes, Runnable next) {
     long copyBytes = ReadReservation.estimateHeapBytes(sizeBytes);
@@ -762,7 +762,7 @@ final class Takeover {
             next.run();
           } else {
             // The custodian repeats its offer.
-            finish(null, call -> router.refuseCall(call, Refusals.LOG_FULL));
+            finish(null, call -> router.refuseCall(call, ErrorResponses.LOG_FULL));
           }
         });
   }

@@ -10,8 +10,8 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
-import io.orgledger.internal.log.ListedKey;
-import io.orgledger.internal.proto.Answer;
+import io.orgledger.internal.log.LogKeyEntry;
+import io.orgledger.internal.proto.ForwardResponse;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
@@ -47,7 +47,7 @@ final class TakeoverTable implements Takeover.Host {
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
   private final KeyTable keys;
-  private final Custody custody;
+  private final ReleasedRounds releasedRounds;
   private final MemoryBudget.Account memory;
   private final OfferAcknowledger acknowledger;
   private final CorruptionReporter corruption;
@@ -62,7 +62,7 @@ final class TakeoverTable implements Takeover.Host {
   private final Set<Long> suspectLogIds = new HashSet<>();
 
   /** Granted keys, and listed keys whose head was absent. No write may create them again. */
-  private final Set<String> listedKeys = new HashSet<>();
+  private final Set<String> keyEntries = new HashSet<>();
 
   private final Map<Long, Long> firstOfferNanosBySealedLog = new HashMap<>();
 
@@ -71,7 +71,7 @@ final class TakeoverTable implements Takeover.Host {
       TransferScheduler transfers,
       LocalPlacement placement,
       KeyTable keys,
-      Custody custody,
+      ReleasedRounds releasedRounds,
       MemoryBudget.Account memory,
       OfferAcknowledger acknowledger,
       CorruptionReporter corruption,
@@ -82,7 +82,7 @@ final class TakeoverTable implements Takeover.Host {
     this.transfers = transfers;
     this.placement = placement;
     this.keys = keys;
-    this.custody = custody;
+    this.releasedRounds = releasedRounds;
     this.memory = memory;
     this.acknowledger = acknowledger;
     this.corruption = corruption;
@@ -152,7 +152,7 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   /** Cancels the prefetches that have not started if their suspect saves writes again. */
-  void receiveAnswers(long senderLogId, List<Answer> answers) {
+  void receiveAnswers(long senderLogId, List<ForwardResponse> answers) {
     if (suspectLogIds.contains(senderLogId)
         && answers.stream()
             .anyMatch(answer -> answer.getResponse().getStatus() == Response.Status.STATUS_SAVED)) {
@@ -185,7 +185,7 @@ final class TakeoverTable implements Takeover.Host {
           isUrgent ? 0 : computeIdleDelayNanos(offer),
           () ->
               !placement.isDraining()
-                  && keys.admitsKey(isUrgent, key, transfers.getUsedSlotCount())
+                  && keys.admitsKey(isUrgent, key, transfers.getUsedPermitCount())
                   && (isUrgent || placement.isTarget(key)));
     }
   }
@@ -205,7 +205,8 @@ final class TakeoverTable implements Takeover.Host {
   /** Returns whether this log has the offered round or a later one, and so needs no takeover. */
   private boolean acknowledgeIfListed(Offer offer) {
     HeldKey held = keys.findKey(offer.getKey());
-    ListedKey listing = held != null ? held.getListing() : custody.findListing(offer.getKey());
+    LogKeyEntry listing =
+        held != null ? held.getListing() : releasedRounds.findListing(offer.getKey());
     if (listing != null && listing.getRound() > offer.getRound()) {
       acknowledger.acknowledgeOffer(offer, listing);
       return true;
@@ -240,12 +241,12 @@ final class TakeoverTable implements Takeover.Host {
 
   @Override
   public boolean isListed(String key) {
-    return listedKeys.contains(key) || custody.findListing(key) != null;
+    return keyEntries.contains(key) || releasedRounds.findListing(key) != null;
   }
 
   @Override
   public void markListed(String key) {
-    listedKeys.add(key);
+    keyEntries.add(key);
   }
 
   @Override
@@ -253,7 +254,7 @@ final class TakeoverTable implements Takeover.Host {
     takeovers.remove(key);
     prefetchHitCount.add(prefetchedKeys.remove(key) && held != null ? 1 : 0);
     if (held != null) {
-      listedKeys.remove(key);
+      keyEntries.remove(key);
       onKeyAdded.accept(held);
     }
   }

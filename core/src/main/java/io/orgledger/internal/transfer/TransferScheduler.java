@@ -10,7 +10,7 @@ import java.util.Queue;
 
 /**
  * The only place that decides when keys move, for drains, joins and crashes alike. Tasks start in
- * this order, and only while a slot is free:
+ * this order, and only while a permit is free:
  *
  * <ol>
  *   <li>Those that a request waits for, at once.
@@ -18,13 +18,14 @@ import java.util.Queue;
  *   <li>The rest, as the CPU allows.
  * </ol>
  *
- * <p>A key has a slot while it needs the store or is promised a head put. Thousands of takeovers at
- * once would interleave their requests so that all finish late, and a released key would wait in a
- * queue while no replica serves it. A key whose store requests keep failing retries without a slot.
+ * <p>A key has a permit while it needs the store or is promised a head put. Thousands of takeovers
+ * at once would interleave their requests so that all finish late, and a released key would wait in
+ * a queue while no replica serves it. A key whose store requests keep failing retries without a
+ * permit.
  */
 final class TransferScheduler {
   /** The share of the store scheduler's bound that takeovers may use. */
-  static final int SLOT_COUNT = 192;
+  static final int PERMIT_COUNT = 192;
 
   /**
    * The next keys start behind the events that have queued meanwhile. On a saturated core the
@@ -35,8 +36,10 @@ final class TransferScheduler {
   /** An event that has waited for this long shows that the core is saturated. */
   private static final long MAX_EVENT_DELAY_NANOS = MILLISECONDS.toNanos(5);
 
-  /** On a saturated core, further slots would only lengthen the event queue of the loaded keys. */
-  private static final int SATURATED_SLOT_COUNT = 32;
+  /**
+   * On a saturated core, further permits would only lengthen the event queue of the loaded keys.
+   */
+  private static final int SATURATED_PERMIT_COUNT = 32;
 
   /** Work on a batch of keys. It may find that nothing is left to do. */
   interface Task {
@@ -58,8 +61,8 @@ final class TransferScheduler {
   private final Queue<TimedTask> requestTasks = new PriorityQueue<>();
   private final Queue<TimedTask> deadlineTasks = new PriorityQueue<>();
   private long nextSequence;
-  private int usedSlotCount;
-  private int requestSlotLimit = SLOT_COUNT;
+  private int usedPermitCount;
+  private int requestPermitLimit = PERMIT_COUNT;
   private boolean isRecovering;
   private boolean dispatchScheduled;
   private boolean tickScheduled;
@@ -68,7 +71,7 @@ final class TransferScheduler {
     this.scheduler = scheduler;
     pacer = new CpuPacer(scheduler);
     metrics.setGauge("move_rate_limit", pacer::getKeysPerSecond);
-    metrics.setGauge("takeover_slots_used", () -> usedSlotCount);
+    metrics.setGauge("takeover_slots_used", () -> usedPermitCount);
     metrics.setGauge("takeover_wait_millis", this::getRequestWaitMillis);
   }
 
@@ -87,7 +90,7 @@ final class TransferScheduler {
     submitWithDeadline(Long.MAX_VALUE / 2, task);
   }
 
-  /** While a log is sealed, its keys have no holder, so all slots are used whatever the load. */
+  /** While a log is sealed, its keys have no holder, so all permits are used whatever the load. */
   void setRecovering(boolean isRecovering) {
     this.isRecovering = isRecovering;
   }
@@ -101,17 +104,17 @@ final class TransferScheduler {
     pacer.beginSlowStart();
   }
 
-  /** Takes a slot even if none is free, so a batch can exceed the bound by its size. */
-  void acquireSlot() {
-    usedSlotCount++;
+  /** Takes a permit even if none is free, so a batch can exceed the bound by its size. */
+  void acquirePermit() {
+    usedPermitCount++;
   }
 
-  int getUsedSlotCount() {
-    return usedSlotCount;
+  int getUsedPermitCount() {
+    return usedPermitCount;
   }
 
-  void releaseSlot() {
-    usedSlotCount--;
+  void releasePermit() {
+    usedPermitCount--;
     scheduleDispatch();
   }
 
@@ -120,7 +123,7 @@ final class TransferScheduler {
     return oldest == null ? 0 : NANOSECONDS.toMillis(scheduler.getNanos() - oldest.nanos());
   }
 
-  /** A separate event, since tasks submit tasks and release slots. */
+  /** A separate event, since tasks submit tasks and release permits. */
   private void scheduleDispatch() {
     if (!dispatchScheduled && hasTasks()) {
       dispatchScheduled = true;
@@ -128,22 +131,22 @@ final class TransferScheduler {
       scheduler.execute(
           () -> {
             dispatchScheduled = false;
-            adjustRequestSlotLimit(scheduler.getNanos() - scheduledNanos);
+            adjustRequestPermitLimit(scheduler.getNanos() - scheduledNanos);
             startTasks();
           });
     }
   }
 
-  private void adjustRequestSlotLimit(long eventDelayNanos) {
-    requestSlotLimit =
+  private void adjustRequestPermitLimit(long eventDelayNanos) {
+    requestPermitLimit =
         eventDelayNanos > MAX_EVENT_DELAY_NANOS
-            ? Math.max(SATURATED_SLOT_COUNT, requestSlotLimit / 2)
-            : Math.min(SLOT_COUNT, requestSlotLimit + 1);
+            ? Math.max(SATURATED_PERMIT_COUNT, requestPermitLimit / 2)
+            : Math.min(PERMIT_COUNT, requestPermitLimit + 1);
   }
 
   private void startTasks() {
-    int slotLimit = isRecovering || requestTasks.isEmpty() ? SLOT_COUNT : requestSlotLimit;
-    for (int startedCount = 0; usedSlotCount < slotLimit; ) {
+    int permitLimit = isRecovering || requestTasks.isEmpty() ? PERMIT_COUNT : requestPermitLimit;
+    for (int startedCount = 0; usedPermitCount < permitLimit; ) {
       if (startedCount >= KEYS_PER_EVENT) {
         scheduleDispatch();
         return;
@@ -156,7 +159,7 @@ final class TransferScheduler {
       startedCount += keyCount;
       pacer.consumePermits(isPaced ? keyCount : 0);
     }
-    if (!tickScheduled && hasTasks() && usedSlotCount < SLOT_COUNT) {
+    if (!tickScheduled && hasTasks() && usedPermitCount < PERMIT_COUNT) {
       tickScheduled = true;
       scheduler.schedule(
           CpuPacer.TICK_NANOS,

@@ -85,12 +85,12 @@ class ExecutionClockTest implements Scheduler {
   @ParameterizedTest
   @CsvSource({"0, 61, true", "61, 0, false", "0, 30, false", "30, 0, false"})
   void disputesTimeIfStoreIsOverAMinuteAheadSinceTheStart(
-      int wallSeconds, int storeSeconds, boolean isDisputed) {
+      int wallSeconds, int storeSeconds, boolean exceedsClockSkew) {
     wallOffsetMillis = wallSeconds * 1_000L;
     storeOffsetMillis = storeSeconds * 1_000L;
     startClock();
 
-    assertThat(clock.isDisputed(clock.getMillis())).isEqualTo(isDisputed);
+    assertThat(clock.exceedsClockSkew(clock.getMillis())).isEqualTo(exceedsClockSkew);
   }
 
   @ParameterizedTest
@@ -105,7 +105,7 @@ class ExecutionClockTest implements Scheduler {
     for (int count = 0; count < 2; count++) {
       elapsedMillis += 250;
       assertThat(clock.getMillis()).isEqualTo(getTrueMillis());
-      assertThat(clock.isDisputed(getTrueMillis())).isFalse();
+      assertThat(clock.exceedsClockSkew(getTrueMillis())).isFalse();
       clock.setPeerClock(millis -> false);
     }
   }

@@ -147,7 +147,7 @@ class OutboxExecutionTest {
 
   @Test
   void boundsConcurrentAttemptsWithoutBlockingTimers() {
-    // One key gets half of the slots.
+    // One key gets half of the permits.
     fixture.deploy(createApplication(), new ExecutionSettings(Long.MAX_VALUE, 4));
     List.of("a", "b", "c").forEach(this::enqueue);
     fixture.write(tx -> tx.setTimer("timer", fixture.getTime().plusSeconds(1), ADD, 1L));

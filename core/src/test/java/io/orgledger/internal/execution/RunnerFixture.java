@@ -17,14 +17,18 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.LoadResult;
+import io.orgledger.internal.page.Loaded;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.state.PageMissException;
-import io.orgledger.internal.state.PagePins;
 import io.orgledger.internal.state.PagedStateStore;
-import io.orgledger.internal.state.StateSettings;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.StoreClient;
@@ -65,7 +69,7 @@ final class RunnerFixture implements Scheduler {
   final Metrics metrics = new Metrics();
   final MemoryBudget memory = new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20));
   KeyState state;
-  Containment containment;
+  InvocationInterceptor interceptor;
   long storeClockMillis;
   int pageMissCount;
 
@@ -106,14 +110,14 @@ final class RunnerFixture implements Scheduler {
 
   /** Replaces the runner, as a holder with another release would. */
   void deploy(Application.Builder application, ExecutionSettings settings) {
-    containment =
-        Containment.create(
+    interceptor =
+        InvocationInterceptor.create(
             this, new InMemoryObjectStore(new TreeMap<>(), this::execute, 1), metrics);
     runner =
         new ApplicationRunner(
             application.addCommand(scriptCommand).build(),
             this,
-            containment,
+            interceptor,
             metrics,
             () -> Runnable::run,
             new ExecutionClock(this, () -> storeClockMillis),
@@ -185,10 +189,10 @@ final class RunnerFixture implements Scheduler {
 
   /** Checkpoints the key and opens it with an empty cache, so that reads miss their pages. */
   void reopenCold() {
-    List<KeyState.CheckpointResult> results = new ArrayList<>();
+    List<CheckpointResult> results = new ArrayList<>();
     state.prepareCheckpoint(ROUND, results::add);
     runDueTasks();
-    open(((KeyState.Checkpoint) results.get(0)).snapshot());
+    open(((Checkpoint) results.get(0)).snapshot());
   }
 
   void advance(Duration duration) {
@@ -238,10 +242,10 @@ final class RunnerFixture implements Scheduler {
   }
 
   private void loadPages(PagePins pins) {
-    List<KeyState.LoadResult> results = new ArrayList<>();
+    List<LoadResult> results = new ArrayList<>();
     state.loadPages(pins, results::add);
     runDueTasks();
-    assertThat(results).containsExactly(new KeyState.Loaded());
+    assertThat(results).containsExactly(new Loaded());
   }
 
   private void runDueTasks() {

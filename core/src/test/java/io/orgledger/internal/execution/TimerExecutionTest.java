@@ -10,9 +10,9 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Timer;
+import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.proto.Response;
-import io.orgledger.internal.state.Mutation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -136,7 +136,7 @@ class TimerExecutionTest {
   @Test
   void firesQuarantinedTimersInOrderAfterReleaseAndOtherTimersMeanwhile() {
     fixture
-        .containment
+        .interceptor
         .quarantine()
         .addLocalEntry(QuarantineEntry.newBuilder().setOperation("append").build());
 

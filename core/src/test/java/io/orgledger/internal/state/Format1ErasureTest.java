@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.RewriteStatus;
+import io.orgledger.internal.requestid.Format1ErasureSearch;
+import io.orgledger.internal.requestid.RequestLookup;
+import io.orgledger.internal.requestid.RewriteStatus;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;

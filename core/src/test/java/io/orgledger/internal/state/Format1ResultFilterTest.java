@@ -14,6 +14,7 @@ import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.page.IdRecords;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

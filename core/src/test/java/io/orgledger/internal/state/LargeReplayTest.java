@@ -3,6 +3,11 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.EntryNames;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Snapshot;

@@ -3,9 +3,14 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.IdWindows;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.requestid.RequestLookup;
+import io.orgledger.internal.requestid.TimestampPartitions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,13 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.Item;
+import io.orgledger.internal.page.LoadResult;
+import io.orgledger.internal.page.Loaded;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.Node;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.SortedItems;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.CheckpointResult;
-import io.orgledger.internal.state.KeyState.LoadResult;
-import io.orgledger.internal.state.KeyState.Loaded;
-import io.orgledger.internal.state.KeyState.PageFailure;
+import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayDeque;
@@ -189,9 +200,8 @@ class PagedStateStoreTest {
           new Mutation(formatName(index), createValue(999)));
     }
     var checkpoint =
-        (KeyState.Checkpoint)
-            fixture.<KeyState.CheckpointResult>await(
-                callback -> state.prepareCheckpoint(2, callback));
+        (Checkpoint)
+            fixture.<CheckpointResult>await(callback -> state.prepareCheckpoint(2, callback));
     droppedNames.forEach(fixture.objects::remove);
     List<LoadResult> results = new ArrayList<>();
 
@@ -200,7 +210,7 @@ class PagedStateStoreTest {
     checkpoint.onSaved().run();
     fixture.runUntilIdle();
 
-    assertThat(results).containsExactly(new KeyState.Loaded());
+    assertThat(results).containsExactly(new Loaded());
   }
 
   @Test
@@ -330,12 +340,11 @@ class PagedStateStoreTest {
     Mutation large = new Mutation(formatName(0), ByteString.copyFrom(new byte[20_000]));
     state.applyWrite(List.of(large), List.of(), fixture.wallMillis, 0);
 
-    KeyState.CheckpointResult result =
-        fixture.await(callback -> state.prepareCheckpoint(2, callback));
+    CheckpointResult result = fixture.await(callback -> state.prepareCheckpoint(2, callback));
 
     assertThat(result)
         .isInstanceOfSatisfying(
-            KeyState.PageFailure.class,
+            PageFailure.class,
             failure -> assertThat(failure.reason()).contains("pages/", "outside the range"));
   }
 

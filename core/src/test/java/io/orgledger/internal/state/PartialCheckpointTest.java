@@ -3,9 +3,14 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.WriteSizeProbe;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.Checkpoint;
-import io.orgledger.internal.state.KeyState.CheckpointResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +70,7 @@ class PartialCheckpointTest {
       fixture.runUntilIdle();
     }
 
-    assertThat(state.getCarriedBytes()).isLessThan(initialBytes / 2);
+    assertThat(state.getUnflushedHeadBytes()).isLessThan(initialBytes / 2);
   }
 
   @ParameterizedTest

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.RequestLookup.Duplicate;
-import io.orgledger.internal.state.RequestLookup.New;
-import io.orgledger.internal.state.RequestLookup.Undecided;
+import io.orgledger.internal.requestid.RequestLookup;
+import io.orgledger.internal.requestid.RequestLookup.Duplicate;
+import io.orgledger.internal.requestid.RequestLookup.New;
+import io.orgledger.internal.requestid.RequestLookup.Undecided;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.requestid.RequestLookup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

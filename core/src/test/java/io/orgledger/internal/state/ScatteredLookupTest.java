@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
-import io.orgledger.internal.state.KeyState.LoadResult;
-import io.orgledger.internal.state.KeyState.Loaded;
+import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.LoadResult;
+import io.orgledger.internal.page.Loaded;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StateSettings;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,10 +1,13 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.Checkpoint;
-import io.orgledger.internal.state.KeyState.CheckpointResult;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.nio.ByteBuffer;

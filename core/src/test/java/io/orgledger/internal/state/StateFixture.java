@@ -6,14 +6,21 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.CheckpointResult;
+import io.orgledger.internal.page.LoadResult;
+import io.orgledger.internal.page.Loaded;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.PageAuditor;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
-import io.orgledger.internal.state.KeyState.Checkpoint;
-import io.orgledger.internal.state.KeyState.CheckpointResult;
-import io.orgledger.internal.state.KeyState.LoadResult;
-import io.orgledger.internal.state.KeyState.Loaded;
-import io.orgledger.internal.state.KeyState.RequestBatch;
+import io.orgledger.internal.requestid.RequestBatch;
+import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
@@ -37,18 +44,18 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A bucket and a scheduler, with store requests that complete in a seeded random order. */
-final class StateFixture implements Scheduler {
+public final class StateFixture implements Scheduler {
   static final String KEY = "acme";
   private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMinutes(1);
 
-  final NavigableMap<String, Found> objects;
+  public final NavigableMap<String, Found> objects;
   final Metrics metrics = new Metrics();
   final StateSettings settings;
   final PagedStateStore store;
   long nanos;
-  long wallMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
-  long storeMillis = wallMillis;
-  boolean storeHasClock = true;
+  public long wallMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
+  public long storeMillis = wallMillis;
+  public boolean storeHasClock = true;
   boolean ignoresTimers;
 
   private final SplittableRandom random;
@@ -59,7 +66,7 @@ final class StateFixture implements Scheduler {
   private boolean usesClusterClock;
   private long nextId;
 
-  StateFixture(long seed, StateSettings settings) {
+  public StateFixture(long seed, StateSettings settings) {
     this(seed, settings, new TreeMap<>());
   }
 
@@ -83,7 +90,7 @@ final class StateFixture implements Scheduler {
   }
 
   /** Returns the store of a new replica that maintains the cluster's clock. */
-  PagedStateStore startReplica() {
+  public PagedStateStore startReplica() {
     usesClusterClock = true;
     PagedStateStore replica = createStore();
     replica.getClock().startPolling(CLOCK_POLL_INTERVAL.toNanos());
@@ -91,12 +98,12 @@ final class StateFixture implements Scheduler {
     return replica;
   }
 
-  void stopReplicas() {
+  public void stopReplicas() {
     clockPolls.clear();
   }
 
   /** Advances all clocks, while the started replicas poll the cluster's clock. */
-  void runReplicas(Duration duration) {
+  public void runReplicas(Duration duration) {
     for (long count = duration.dividedBy(CLOCK_POLL_INTERVAL); count > 0; count--) {
       advanceClocks(CLOCK_POLL_INTERVAL);
       tasks.addAll(clockPolls);
@@ -109,11 +116,11 @@ final class StateFixture implements Scheduler {
     return open(store, snapshot);
   }
 
-  KeyState openCold(Snapshot snapshot) {
+  public KeyState openCold(Snapshot snapshot) {
     return open(createStore(), snapshot);
   }
 
-  KeyState open(StateStore store, Snapshot snapshot) {
+  public KeyState open(StateStore store, Snapshot snapshot) {
     try {
       return store.openState(KEY, snapshot);
     } catch (CorruptObjectException e) {
@@ -160,7 +167,7 @@ final class StateFixture implements Scheduler {
     }
   }
 
-  void runUntilIdle() {
+  public void runUntilIdle() {
     while (runStep()) {}
   }
 
@@ -174,7 +181,7 @@ final class StateFixture implements Scheduler {
   }
 
   /** Reruns {@code read} until it misses no page. */
-  <T> T read(KeyState state, Function<PagePins, T> read) {
+  public <T> T read(KeyState state, Function<PagePins, T> read) {
     PagePins pins = new PagePins();
     while (true) {
       try {
@@ -187,27 +194,27 @@ final class StateFixture implements Scheduler {
     }
   }
 
-  RequestLookup findRequest(KeyState state, Request request) {
+  public RequestLookup findRequest(KeyState state, Request request) {
     return read(state, pins -> state.findRequest(request, wallMillis, pins));
   }
 
   /** Returns a request with an unused id and no timestamp. */
-  Request.Builder createRequest() {
+  public Request.Builder createRequest() {
     return Request.newBuilder().setIdHigh(++nextId).setIdLow(7).setRequestHash(random.nextLong());
   }
 
-  void write(KeyState state, Request request, Mutation... mutations) {
+  public void write(KeyState state, Request request, Mutation... mutations) {
     state.applyWrite(
         List.of(mutations), List.of(StoredRequest.of(request, ByteString.EMPTY)), wallMillis, 0);
   }
 
-  void writeIds(KeyState state, int count) {
+  public void writeIds(KeyState state, int count) {
     for (int index = 0; index < count; index++) {
       write(state, createRequest().build());
     }
   }
 
-  Snapshot saveCheckpoint(KeyState state, long round) {
+  public Snapshot saveCheckpoint(KeyState state, long round) {
     Checkpoint checkpoint =
         (Checkpoint)
             this.<CheckpointResult>await(callback -> state.prepareCheckpoint(round, callback));
@@ -260,7 +267,7 @@ final class StateFixture implements Scheduler {
     return metrics.getValues().get(series);
   }
 
-  void advanceClocks(Duration duration) {
+  public void advanceClocks(Duration duration) {
     nanos += duration.toNanos();
     wallMillis += duration.toMillis();
     storeMillis += duration.toMillis();

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.head.VacantState;
+import io.orgledger.internal.page.Mutation;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Snapshot;
 import java.time.Duration;
 import java.util.List;

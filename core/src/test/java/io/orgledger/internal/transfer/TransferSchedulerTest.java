@@ -22,8 +22,8 @@ class TransferSchedulerTest {
   private long sampleNanos;
 
   @Test
-  void startsRequestsThenDeadlinesThenBackgroundOnceSlotIsFree() {
-    IntStream.range(0, TransferScheduler.SLOT_COUNT).forEach(unused -> transfers.acquireSlot());
+  void startsRequestsThenDeadlinesThenBackgroundOncePermitIsFree() {
+    IntStream.range(0, TransferScheduler.PERMIT_COUNT).forEach(unused -> transfers.acquirePermit());
     transfers.submitInBackground(createTask("background"));
     transfers.submitWithDeadline(ofSeconds(9).toNanos(), createTask("late"));
     transfers.submitWithDeadline(0, createTask("due"));
@@ -31,7 +31,7 @@ class TransferSchedulerTest {
     scheduler.runFor(ofSeconds(1));
     assertThat(startedTasks).isEmpty();
 
-    transfers.releaseSlot();
+    transfers.releasePermit();
     scheduler.runFor(ofSeconds(1));
 
     assertThat(startedTasks).containsExactly("request", "due", "late", "background");

@@ -15,7 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import io.orgledger.internal.runtime.ConnectionLimiter.Permit;
+import io.orgledger.internal.tcp.ConnectionLimiter.Permit;
 import io.orgledger.server.http.HttpMemory.BufferReservation;
 import java.io.IOException;
 import java.util.Objects;

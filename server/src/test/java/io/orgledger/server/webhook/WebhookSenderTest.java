@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.Outbox.Delivery;
-import io.orgledger.internal.runtime.HostAddresses;
+import io.orgledger.internal.http.HostAddresses;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Webhook;
 import java.net.InetAddress;

@@ -1,0 +1,142 @@
+package io.orgledger.cli.tools;
+
+import io.orgledger.cli.Flags;
+import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.testkit.simulation.deploy.Deploy;
+import io.orgledger.testkit.simulation.deploy.FleetSettings;
+import io.orgledger.testkit.simulation.deploy.FleetSimulation;
+import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
+import io.orgledger.testkit.simulation.deploy.PhaseReport;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+
+/** The options of {@code simulate --deploy}, and the run that they describe. */
+final class DeploySimulationOptions {
+  private static final int DEFAULT_RESTART_COUNT = 8;
+
+  /** The serial part of a run dominates beyond this. */
+  private static final int MAX_THREAD_COUNT = 8;
+
+  private static final Duration STEADY_PERIOD = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--deploy",
+      required = true,
+      paramLabel = "REPLICAS",
+      description = "Instead of random faults, measure a deploy of this many one-core replicas.")
+  int replicaCount;
+
+  @Option(
+      names = "--style",
+      paramLabel = "STYLE",
+      description =
+          "restart: drain, then start under the same name. replace: start under a new name, then"
+              + " drain. Default: restart.")
+  Deploy.Style style = Deploy.Style.RESTART;
+
+  @Option(
+      names = "--restarts",
+      paramLabel = "N",
+      description = "The number of replicas to restart. Default: 8, or all if there are fewer.")
+  @Nullable Integer restartCount;
+
+  @Option(
+      names = "--restart-interval",
+      paramLabel = "TIME",
+      converter = Flags.SecondsConverter.class,
+      description = "The time between the starts of two restarts. Default: 6s.")
+  Duration restartInterval = Duration.ofSeconds(6);
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description =
+          "Failures to inject after the deploy, in order: crash, pause, repeated-pause or third.")
+  List<FleetSimulation.Fault> faults = new ArrayList<>();
+
+  @Option(
+      names = "--keys-per-replica",
+      paramLabel = "N",
+      description = "The mean number of keys of a replica. Default: 5000.")
+  int keysPerReplica = FleetSettings.REFERENCE_KEYS_PER_REPLICA;
+
+  @Option(
+      names = "--rate-per-replica",
+      paramLabel = "N",
+      description = "The mean writes per second of a replica. Default: 375.")
+  int writesPerReplicaSecond = FleetSettings.REFERENCE_WRITES_PER_REPLICA_SECOND;
+
+  @Option(
+      names = "--view-delay",
+      paramLabel = "TIME",
+      converter = Flags.SecondsConverter.class,
+      description = "Delay each change of each view by up to this long. Default: 0s.")
+  Duration maxViewDelay = Duration.ZERO;
+
+  @Option(
+      names = "--s3-limits",
+      description = "Give the store the request rates of one S3 partition, and stragglers.")
+  boolean s3LimitsEnabled;
+
+  @Option(names = "--commit-stream", description = "Turn the commit stream on.")
+  boolean commitStreamEnabled;
+
+  private final List<Phase> phases = new ArrayList<>();
+  private long startNanos;
+
+  /** Runs the simulation, prints its report, and returns the exit code. */
+  int runSimulation(CommandSpec spec, long seed, int threadCount) {
+    FleetSettings settings =
+        Flags.parseValue(
+            spec,
+            () ->
+                new FleetSettings(
+                    replicaCount,
+                    keysPerReplica,
+                    writesPerReplicaSecond,
+                    maxViewDelay,
+                    commitStreamEnabled));
+    int restarts =
+        restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
+    Flags.checkUsage(
+        spec,
+        restarts >= 0 && restarts <= replicaCount,
+        "--restarts must be from 0 to the %d replicas, got %d".formatted(replicaCount, restarts));
+    startNanos = System.nanoTime();
+    FleetSimulation simulation =
+        new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));
+    simulation.getStore().setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE);
+    runPhase(spec, "steady load", () -> simulation.runSteadyLoad(STEADY_PERIOD));
+    if (restarts > 0) {
+      runPhase(spec, "deploy", () -> simulation.runDeploy(style, restarts, restartInterval));
+    }
+    faults.forEach(fault -> runPhase(spec, "fault " + fault, () -> simulation.runFault(fault)));
+    simulation.finish();
+
+    PrintWriter out = spec.commandLine().getOut();
+    phases.forEach(phase -> out.print(PhaseReport.formatPhase(phase)));
+    out.printf(
+        "seed %d, %d replicas: no write lost or doubled, simulated in %d s, digest %016x%n",
+        seed, replicaCount, getElapsedSeconds(), simulation.getDigest());
+    return phases.stream().allMatch(phase -> phase.writes().getFailedWriteCount() == 0)
+        ? ExitCode.OK
+        : ExitCode.SOFTWARE;
+  }
+
+  private void runPhase(CommandSpec spec, String name, Supplier<Phase> runner) {
+    spec.commandLine().getErr().printf("after %d s: starting %s%n", getElapsedSeconds(), name);
+    phases.add(runner.get());
+  }
+
+  private long getElapsedSeconds() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+  }
+}

@@ -1,0 +1,204 @@
+package io.orgledger.internal.bucket;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.Listed;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start-up requests to one shard or to a sharded store, made from the application's thread. A
+ * transient failure is retried for a limited time; any other throws {@link
+ * java.io.UncheckedIOException}.
+ */
+public final class BlockingShard {
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(20);
+
+  /** Exceeds the store's own timeout, and only expires if the event loop has stopped. */
+  private static final long CALLBACK_TIMEOUT_SECONDS = 30;
+
+  private static final int MAX_DELETE_COUNT = 1000;
+
+  private final ObjectStore store;
+  private final String description;
+
+  /** A decoded {@code cluster} object. */
+  record StoredRecord(ClusterRecord record, String etag, int formatVersion) {}
+
+  public BlockingShard(ObjectStore store, String description) {
+    this.store = store;
+    this.description = description;
+  }
+
+  @Nullable StoredRecord readRecord() {
+    if (!(getObject(ObjectNames.CLUSTER) instanceof Found found)) {
+      return null;
+    }
+    try {
+      ClusterRecord record =
+          ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
+      int formatVersion = ObjectFormat.isFormat1(found.body()) ? 1 : ObjectFormat.FORMAT_VERSION;
+      return new StoredRecord(record, found.etag(), formatVersion);
+    } catch (CorruptObjectException e) {
+      throw Futures.newFailure("cannot open " + description + ": " + e.getMessage());
+    }
+  }
+
+  /** Tries to replace {@code expectedEtag} (null: absent), and returns the record that won. */
+  StoredRecord swapRecord(ClusterRecord record, @Nullable String expectedEtag) {
+    ByteString body = ObjectFormat.CLUSTER.encode(record);
+    if (putObject(ObjectNames.CLUSTER, body, PutCondition.replacing(expectedEtag))
+        instanceof Accepted accepted) {
+      return new StoredRecord(record, accepted.etag(), ObjectFormat.FORMAT_VERSION);
+    }
+    StoredRecord winner = readRecord();
+    if (winner == null) {
+      throw Futures.newFailure("the cluster object of " + description + " was deleted");
+    }
+    return winner;
+  }
+
+  /**
+   * Proves that the store accepts a put whose condition holds, rejects one whose is false, and
+   * deletes objects.
+   */
+  void probeConditions() {
+    String name =
+        ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    try {
+      String staleEtag = expectAccepted(name, "1", PutCondition.IF_ABSENT);
+      expectReadBack(name, staleEtag);
+      expectAccepted(name, "2", PutCondition.replacing(staleEtag));
+      expectRejected(name, "3", PutCondition.IF_ABSENT);
+      expectRejected(name, "4", PutCondition.replacing(staleEtag));
+    } catch (UncheckedIOException e) {
+      store.delete(List.of(name), deleted -> {});
+      throw e;
+    }
+    deleteObjects(List.of(name));
+  }
+
+  @Override
+  public String toString() {
+    return description;
+  }
+
+  private String expectAccepted(String name, String text, PutCondition condition) {
+    ByteString body = ByteString.copyFromUtf8(text);
+    if (putObject(name, body, condition) instanceof Accepted accepted) {
+      return accepted.etag();
+    }
+    // The retry of an attempt that landed without a response is rejected.
+    if (getObject(name) instanceof Found found && found.body().equals(body)) {
+      return found.etag();
+    }
+    throw newProbeFailure(condition, "rejected a put whose condition was true");
+  }
+
+  /** A takeover or seal is conditional on an ETag that it has read, and a commit on one it got. */
+  private void expectReadBack(String name, String etag) {
+    String readEtag = getObject(name) instanceof Found found ? found.etag() : "no object";
+    if (!readEtag.equals(etag)) {
+      throw Futures.newFailure(
+          "%s returned the ETag %s for a put, and %s for the next get: a proxy or cache in front of"
+                  .formatted(description, etag, readEtag)
+              + " the store must pass ETags on unchanged, and serve no stale object");
+    }
+  }
+
+  private void expectRejected(String name, String text, PutCondition condition) {
+    if (putObject(name, ByteString.copyFromUtf8(text), condition) instanceof Accepted) {
+      throw newProbeFailure(condition, "accepted a put whose condition was false");
+    }
+  }
+
+  private RuntimeException newProbeFailure(PutCondition condition, String observation) {
+    return Futures.newFailure(
+        description
+            + " does not enforce "
+            + (condition.ifAbsent() ? "If-None-Match" : "If-Match")
+            + ": it "
+            + observation
+            + ". Without conditional writes, two replicas could overwrite each other's data");
+  }
+
+  GetResult getObject(String name) {
+    return retryRequest("read " + name, callback -> store.get(GetRequest.of(name), callback));
+  }
+
+  public PutResult putObject(String name, ByteString body, PutCondition condition) {
+    return retryRequest("write " + name, callback -> store.put(name, body, condition, callback));
+  }
+
+  List<String> listNames(String prefix) {
+    List<String> names = new ArrayList<>();
+    String token = null;
+    do {
+      Listed page = listPage(prefix, token);
+      names.addAll(page.names());
+      token = page.continuationToken();
+    } while (token != null);
+    return names;
+  }
+
+  void deleteObjects(List<String> names) {
+    for (int start = 0; start < names.size(); start += MAX_DELETE_COUNT) {
+      List<String> batch = names.subList(start, Math.min(names.size(), start + MAX_DELETE_COUNT));
+
+      this.<DeleteResult>retryRequest(
+          "delete " + batch.get(0), callback -> store.delete(batch, callback));
+    }
+  }
+
+  private Listed listPage(String prefix, @Nullable String token) {
+    return (Listed)
+        this.<ListResult>retryRequest(
+            "list " + prefix, callback -> store.list(prefix, token, callback));
+  }
+
+  private <T> T retryRequest(String action, Consumer<Consumer<T>> request) {
+    long startNanos = System.nanoTime();
+    String fullAction = action + " in " + description;
+    while (true) {
+      CompletableFuture<T> future = new CompletableFuture<>();
+      request.accept(future::complete);
+      T result =
+          Futures.awaitResult(future.orTimeout(CALLBACK_TIMEOUT_SECONDS, SECONDS), fullAction);
+      if (!(result instanceof Failed failure)) {
+        return result;
+      }
+      if (failure.kind() == FailureKind.PERMANENT
+          || System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS
+          || Thread.currentThread().isInterrupted()) {
+        throw Futures.newFailure("cannot " + fullAction + ": " + failure.reason());
+      }
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.orgledger.internal.bucket;
+
+import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.bucket.BlockingShard.StoredRecord;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.s3.S3ObjectStore;
+import io.orgledger.internal.s3.S3Signer;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A store whose layout and cluster id have been verified. It stays open until its event loop
+ * closes.
+ *
+ * <p>Opening blocks, and registers counters in {@code metrics}, so it must precede the protocol's
+ * start and run on another thread. A failure is an {@link java.io.UncheckedIOException} whose
+ * message names the cause.
+ */
+public final class Bucket {
+  /** The size of a merged log with a heap of 512 MB. */
+  private static final long REQUIRED_OBJECT_BYTES = 64 << 20;
+
+  private final List<BlockingShard> shards = new ArrayList<>();
+  private final StoreLocation location;
+  private final S3Signer signer;
+  private final ObjectStore store;
+  private final boolean isNew;
+  private StoredRecord stored;
+
+  /** What opening may write. Each level includes those before it. */
+  private enum Access {
+    READ,
+    PROBE,
+    CREATE
+  }
+
+  private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, Access access) {
+    this.location = location;
+    signer = new S3Signer(loop.getStoreContext(), location);
+    List<S3ObjectStore> stores = new ArrayList<>();
+    for (StoreLocation.Shard shard : location.getShards()) {
+      S3ObjectStore shardStore = new S3ObjectStore(loop, location, shard, signer, metrics);
+      stores.add(shardStore);
+      shards.add(new BlockingShard(shardStore, shard.toString()));
+    }
+    store = stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores));
+
+    // A mistyped location is refused before anything is written to it.
+    ClusterLayout layout = new ClusterLayout(shards);
+    StoredRecord existing = layout.findLayout();
+    String expectedId = location.getClusterId();
+    if (existing == null && (access != Access.CREATE || expectedId != null)) {
+      throw Futures.newFailure(
+          "no cluster exists in "
+              + shards.get(0)
+              + (expectedId == null
+                  ? ": check the URL, or create one with 'orgledger init' or Cluster.initialize"
+                  : ", expected cluster " + expectedId + ": check the URL"));
+    }
+    if (existing != null && expectedId != null && !expectedId.equals(formatId(existing))) {
+      throw Futures.newFailure(
+          shards.get(0) + " holds cluster " + formatId(existing) + ", expected " + expectedId);
+    }
+    if (access != Access.READ) {
+      // The probe precedes any other put, since the cluster object relies on both conditions.
+      Futures.runConcurrently(
+          0, shards.size(), index -> probeShard(shards.get(index), stores.get(index)));
+    }
+    isNew = existing == null;
+    stored = existing == null ? layout.createLayout() : existing;
+  }
+
+  /**
+   * Opens a cluster for writing: proves that each shard enforces conditional puts, and upgrades an
+   * earlier format. Creates a missing cluster only in a store on loopback.
+   */
+  public static Bucket open(EventLoop loop, StoreLocation location, Metrics metrics) {
+    Access access = location.isLoopback() ? Access.CREATE : Access.PROBE;
+    return new Bucket(loop, location, metrics, access).upgradeFormat(loop);
+  }
+
+  /** Like {@link #open}, but creates a missing cluster in any store. */
+  public static Bucket openOrCreate(EventLoop loop, StoreLocation location, Metrics metrics) {
+    return initialize(loop, location, metrics).upgradeFormat(loop);
+  }
+
+  /** Creates a missing cluster, and leaves an existing one in its format. */
+  public static Bucket initialize(EventLoop loop, StoreLocation location, Metrics metrics) {
+    return new Bucket(loop, location, metrics, Access.CREATE);
+  }
+
+  /** Opens an existing cluster of any format with GET requests only. */
+  public static Bucket openReadOnly(EventLoop loop, StoreLocation location, Metrics metrics) {
+    return new Bucket(loop, location, metrics, Access.READ);
+  }
+
+  /** Returns the id of the existing cluster in {@code location}. Blocks. */
+  public static String readClusterId(StoreLocation location) {
+    try (EventLoop loop = new EventLoop(error -> {}, false)) {
+      return openReadOnly(loop, location, new Metrics()).getClusterId();
+    }
+  }
+
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  /** Returns a client of the first shard that shares only the credentials with this bucket. */
+  public ObjectStore openFirstShard(EventLoop otherLoop) {
+    return new S3ObjectStore(
+        otherLoop, location, location.getShards().get(0), signer, new Metrics());
+  }
+
+  /** Returns the first shard's {@code cluster} object as this instance last read or wrote it. */
+  public ClusterRecord getRecord() {
+    return stored.record();
+  }
+
+  /** Returns the cluster id as 16 hexadecimal digits. */
+  public String getClusterId() {
+    return formatId(stored);
+  }
+
+  /** Returns whether the location had no cluster before this instance opened it. */
+  public boolean isNew() {
+    return isNew;
+  }
+
+  /** Makes every published peer key invalid. Running replicas then publish new ones. Blocks. */
+  public void rotatePeerKeys() {
+    // Listed first, so that no key of the new epoch is deleted.
+    List<String> keyNames = shards.get(0).listNames(ObjectNames.PEER_KEY_PREFIX);
+    long epoch = new SecureRandom().nextLong();
+    updateRecord(record -> record.setPeerKeyEpoch(epoch));
+    shards.get(0).deleteObjects(keyNames);
+  }
+
+  /** Applies the idempotent {@code change} to the {@code cluster} object. Blocks. */
+  public void updateRecord(Consumer<ClusterRecord.Builder> change) {
+    if (stored.formatVersion() != ObjectFormat.FORMAT_VERSION) {
+      throw Futures.newFailure(
+          shards.get(0)
+              + " has storage format "
+              + stored.formatVersion()
+              + ": start a replica of this release first, which upgrades it");
+    }
+    while (true) {
+      ClusterRecord.Builder changed = stored.record().toBuilder();
+      change.accept(changed);
+      if (changed.build().equals(stored.record())) {
+        return;
+      }
+      stored = shards.get(0).swapRecord(changed.build(), stored.etag());
+    }
+  }
+
+  private static void probeShard(BlockingShard shard, S3ObjectStore store) {
+    var refusal = store.announcePut(ObjectNames.PROBE_PREFIX + "size", REQUIRED_OBJECT_BYTES);
+    // A server that ignores the announcement is not waited for beyond these six round trips.
+    shard.probeConditions();
+    if (store.isVersioned()) {
+      throw Futures.newFailure(
+          shard
+              + " has versioning enabled, which would keep all erased content: suspend versioning, and add a lifecycle rule that expires noncurrent versions");
+    }
+    if (refusal.isDone()) {
+      throw Futures.newFailure(
+          "%s refuses an object of %d bytes (%s): raise the size limit of the store or its proxy"
+              .formatted(shard, REQUIRED_OBJECT_BYTES, refusal.join().reason()));
+    }
+  }
+
+  private Bucket upgradeFormat(EventLoop loop) {
+    stored = new FormatUpgrade(loop, store, shards.get(0).toString()).run(stored);
+    return this;
+  }
+
+  private static String formatId(StoredRecord stored) {
+    return HexFormat.of().toHexDigits(stored.record().getClusterId());
+  }
+}

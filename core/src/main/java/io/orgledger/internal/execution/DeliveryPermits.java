@@ -1,0 +1,140 @@
+package io.orgledger.internal.execution;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Scheduler;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the attempts of one outbox, in number and in memory. A key is granted a permit before it
+ * loads the message. Keys that get none wait in order. So that unanswered attempts do not delay
+ * other keys, a quarter of the permits and of the memory is reserved for keys that have none, and a
+ * key gets only a share of the other permits and of the memory that are free.
+ */
+final class DeliveryPermits {
+  /** The stored message, its decoded form, and a handler's request body and socket buffer. */
+  private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 5;
+
+  /** Frees the grant of a key that has moved, or whose entry is gone. */
+  private static final long GRANT_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private final Scheduler scheduler;
+  private final MemoryBudget.Account account;
+  private final int maxCount;
+  private final Map<String, Grant> grantsByKey = new HashMap<>();
+  private final Map<String, Integer> messageBytesByWaitingKey = new LinkedHashMap<>();
+  private final Map<String, Integer> usedCountsByKey = new HashMap<>();
+  private int usedCount;
+
+  private record Grant(MemoryBudget.Reservation memory, Scheduler.Cancellable timeout) {}
+
+  DeliveryPermits(Scheduler scheduler, MemoryBudget.Account account, int maxCount) {
+    this.scheduler = scheduler;
+    this.account = account;
+    this.maxCount = maxCount;
+  }
+
+  /** Returns whether {@code key} has a grant now. If not, it waits for {@link #grantNext}. */
+  boolean requestGrant(String key, int messageBytes) {
+    Grant grant = grantsByKey.get(key);
+    if (grant != null && grant.memory.tryResize(toHeapBytes(messageBytes))) {
+      return true;
+    }
+    cancelGrant(key);
+    messageBytesByWaitingKey.put(key, messageBytes);
+    for (String waitingKey : messageBytesByWaitingKey.keySet()) {
+      if (waitingKey.equals(key)) {
+        break;
+      }
+      if (!usedCountsByKey.containsKey(waitingKey)) {
+        return false;
+      }
+    }
+    return tryGrant(key);
+  }
+
+  /** Returns the waiting key that gets a grant, or null. Drops those that no longer wait. */
+  @Nullable String grantNext(Predicate<String> isWaiting) {
+    Iterator<String> waitingKeys = messageBytesByWaitingKey.keySet().iterator();
+    while (usedCount < maxCount && waitingKeys.hasNext()) {
+      String key = waitingKeys.next();
+      if (!isWaiting.test(key)) {
+        waitingKeys.remove();
+      } else if (tryGrant(key)) {
+        return key;
+      } else if (!usedCountsByKey.containsKey(key)) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  /** Uses the grant of {@code key}. Returns the action that frees the permit, to be run once. */
+  Runnable takePermit(String key) {
+    Grant grant = requireNonNull(grantsByKey.remove(key), "no grant");
+    grant.timeout.cancel();
+    return () -> {
+      usedCount--;
+      usedCountsByKey.computeIfPresent(key, (unused, count) -> count > 1 ? count - 1 : null);
+      grant.memory.release();
+    };
+  }
+
+  void cancelGrant(String key) {
+    if (grantsByKey.containsKey(key)) {
+      takePermit(key).run();
+    }
+  }
+
+  private boolean tryGrant(String key) {
+    long heapBytes = toHeapBytes(requireNonNull(messageBytesByWaitingKey.get(key)));
+    int keyPermitCount = usedCountsByKey.getOrDefault(key, 0);
+    MemoryBudget.Reservation memory =
+        hasFreePermit(keyPermitCount) ? tryReserveMemory(heapBytes, keyPermitCount) : null;
+    if (memory == null) {
+      return false;
+    }
+    usedCount++;
+    usedCountsByKey.put(key, keyPermitCount + 1);
+    messageBytesByWaitingKey.remove(key);
+    grantsByKey.put(
+        key, new Grant(memory, scheduler.schedule(GRANT_TIMEOUT_NANOS, () -> cancelGrant(key))));
+    return true;
+  }
+
+  /**
+   * A further permit must leave as much as its key uses, and a quarter of the account's capacity.
+   */
+  private MemoryBudget.@Nullable Reservation tryReserveMemory(long heapBytes, int keyPermitCount) {
+    if (keyPermitCount == 0) {
+      return account.tryReserve(heapBytes);
+    }
+    MemoryBudget.Reservation surplus =
+        account.tryReserve(Math.max(heapBytes * keyPermitCount, account.getHeldBytes() / 3));
+    if (surplus == null) {
+      return null;
+    }
+    MemoryBudget.Reservation memory = account.tryReserve(heapBytes);
+    surplus.release();
+    return memory;
+  }
+
+  /** One key can take two thirds of the unreserved permits, which is half of all. */
+  private boolean hasFreePermit(int keyPermitCount) {
+    long freeCount = (long) maxCount - usedCount;
+    return keyPermitCount == 0
+        ? freeCount > 0
+        : keyPermitCount < 2 * (freeCount - (maxCount + 3L) / 4);
+  }
+
+  private static long toHeapBytes(int messageBytes) {
+    return (long) HEAP_BYTES_PER_MESSAGE_BYTE * messageBytes;
+  }
+}

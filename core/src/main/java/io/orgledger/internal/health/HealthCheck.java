@@ -1,0 +1,349 @@
+package io.orgledger.internal.health;
+
+import static io.orgledger.internal.peer.TickClock.NEVER;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.Overlay;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.proto.ProbeRequest;
+import io.orgledger.internal.proto.ProbeResult;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreProbe;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a peer would serve this replica's keys better (journal/health.md).
+ *
+ * <p>A replica with {@link LocalHealthSignals} runs trials. In each it probes a shard, and asks its
+ * peers to do the same at the same time. The first peer that succeeds is the <i>reference</i>. The
+ * trial is lost if this replica takes four times as long as the reference's result took to arrive.
+ * That result passes through this replica's network and queues too, so overload delays both sides,
+ * and in an outage no peer succeeds. Consecutive losses to one reference are a fault.
+ *
+ * <p>If the shard works but one of its objects keeps failing, the next trials probe that name. They
+ * also compare a body that fills a packet, if its {@link BackgroundProbes own probe} fails.
+ */
+public final class HealthCheck {
+  /** The time for a peer to answer, and the least time for this replica's own probe. */
+  private static final int COMPARISON_TICKS = 4;
+
+  /** The time for a peer's first answers to a transfer probe, which has 3 round trips. */
+  private static final int TRANSFER_ANSWER_TICKS = 3 * COMPARISON_TICKS;
+
+  private static final int FAULT_SCORE = 6;
+
+  /** The score of a loss that neither chance nor load explains; any other counts 1. */
+  private static final int CONCLUSIVE_LOSS_SCORE = 3;
+
+  /** Bounds the cost of symptoms that every replica has. */
+  private static final int CHECK_INTERVAL_TICKS = 10;
+
+  /** A fault ends, and a replica is a reference again, this long after its last evidence. */
+  private static final int RECOVERY_TICKS = 20;
+
+  /** Replaces that time while the transfer probe fails; outlasts a peer's brief impairment. */
+  private static final int TRANSFER_RECOVERY_TICKS = 120;
+
+  /** This many trials in a row without a result take about 5 s. */
+  private static final int LASTING_SYMPTOM_COMPARISON_COUNT = 8;
+
+  private static final class ProbeComparison {
+    final ProbeTarget target;
+    final long startTick;
+    final StoreProbe probe;
+    final boolean asksPeers;
+    long answerTick = NEVER;
+    boolean isReferenceImpaired;
+
+    ProbeComparison(ProbeTarget target, long startTick, StoreProbe probe, boolean asksPeers) {
+      this.target = target;
+      this.startTick = startTick;
+      this.probe = probe;
+      this.asksPeers = asksPeers;
+    }
+
+    void sendAttempt() {
+      if (!target.isTransfer()) {
+        probe.sendAttempt();
+      }
+    }
+  }
+
+  private final TickClock clock;
+  private final RandomGenerator random;
+  private final StoreMonitor store;
+  private final StoreClient retryingStore;
+  private final LocalMember localMember;
+  private final Overlay overlay;
+  private final PeerLinks links;
+  private final LocalHealthSignals healthSignals;
+  private final StallPredictor stalls;
+  private final Metrics.Counter trialCount;
+  private final BackgroundProbes backgroundProbes;
+
+  /** The trials that follow a successful one of a whole shard. */
+  private final Queue<ProbeTarget> queuedTargets = new ArrayDeque<>();
+
+  private @Nullable ProbeComparison comparison;
+  private @Nullable Member reference;
+  private int score;
+  private @Nullable String fault;
+  private String lastSymptom = "";
+  private int undecidedComparisonCount;
+  private ProbeTarget faultTarget = ProbeTarget.ofShard(0);
+  private long lastComparisonTick = NEVER;
+  private long lastLossTick = NEVER;
+  private long lastImpairmentTick = NEVER;
+
+  public HealthCheck(
+      TickClock clock,
+      RandomGenerator random,
+      StoreMonitor store,
+      StoreClient retryingStore,
+      LocalMember localMember,
+      Overlay overlay,
+      PeerLinks links,
+      LocalHealthSignals healthSignals,
+      StallPredictor stalls,
+      Metrics metrics) {
+    this.clock = clock;
+    this.random = random;
+    this.store = store;
+    this.retryingStore = retryingStore;
+    this.localMember = localMember;
+    this.overlay = overlay;
+    this.links = links;
+    this.healthSignals = healthSignals;
+    this.stalls = stalls;
+    backgroundProbes = new BackgroundProbes(clock, random, store, retryingStore);
+    trialCount = metrics.getCounter("health_trials_total");
+  }
+
+  /** Returns why a peer would do better, or null if none would. */
+  public @Nullable String getFault() {
+    return fault;
+  }
+
+  /** Returns a lasting symptom that no peer is known to lack, or null. */
+  public @Nullable String findSharedSymptom() {
+    return fault == null
+            && undecidedComparisonCount >= LASTING_SYMPTOM_COMPARISON_COUNT
+            && clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS
+        ? lastSymptom + ", and no peer does better"
+        : null;
+  }
+
+  /** Returns the peer that won the latest trial, or null. */
+  public @Nullable Member getReference() {
+    return reference;
+  }
+
+  /** Returns whether a shard that answers a peer does not answer this replica. */
+  public boolean expectsFault() {
+    return reference != null && healthSignals.hasSilentShard(1);
+  }
+
+  public void onTick() {
+    backgroundProbes.onTick();
+    if (healthSignals.isCommitStalled()) {
+      lastImpairmentTick = clock.getTick();
+    }
+    int recoveryTicks =
+        hasTransferFault() && !overlay.getPeers().isEmpty()
+            ? TRANSFER_RECOVERY_TICKS
+            : RECOVERY_TICKS;
+    if (clock.getTicksSince(lastLossTick) > recoveryTicks) {
+      fault = null;
+    }
+    boolean isUrgent =
+        fault != null || healthSignals.hasSilentShard(0) || healthSignals.describePauses() != null;
+    if (comparison != null) {
+      continueComparison(comparison);
+    } else if (clock.getTicksSince(lastComparisonTick)
+            >= (isUrgent ? COMPARISON_TICKS : CHECK_INTERVAL_TICKS)
+        && !overlay.getPeers().isEmpty()) {
+      int shardIndex = fault != null ? faultTarget.shardIndex() : healthSignals.takeSuspectShard();
+      if (shardIndex >= 0) {
+        queuedTargets.clear();
+        // Most symptoms are single slow requests, which are not worth the peers' probes.
+        startComparison(
+            fault != null ? faultTarget : ProbeTarget.ofShard(shardIndex),
+            /* asksPeers= */ isUrgent);
+      }
+    }
+  }
+
+  private void startComparison(ProbeTarget target, boolean asksPeers) {
+    trialCount.increment();
+    lastComparisonTick = clock.getTick();
+    StoreProbe probe =
+        target.isTransfer()
+            ? backgroundProbes.getOrStartProbe(target.shardIndex())
+            : target.createProbe(store, retryingStore, random, () -> {});
+    comparison = new ProbeComparison(target, clock.getTick(), probe, asksPeers);
+    comparison.sendAttempt();
+    if (asksPeers) {
+      ProbeRequest request =
+          ProbeRequest.newBuilder()
+              .setTrialId(clock.getTick())
+              .setShardIndex(target.shardIndex())
+              .setTransfer(target.isTransfer())
+              .setObjectName(target.objectName())
+              .setShardSilent(healthSignals.isSilent(target.shardIndex(), 0))
+              .build();
+      for (Member peer : reference == null ? overlay.getPeers() : List.of(reference)) {
+        links.send(links.getLink(peer), PeerMessage.newBuilder().setProbeRequest(request));
+      }
+    }
+  }
+
+  private void continueComparison(ProbeComparison current) {
+    String pauses = healthSignals.describePauses();
+    String symptom = pauses != null ? pauses : describeStoreSymptom(current);
+    long elapsedTicks = clock.getTicksSince(current.startTick);
+    long answerTimeoutTicks =
+        current.target.isTransfer() && fault == null ? TRANSFER_ANSWER_TICKS : COMPARISON_TICKS;
+    long timeoutTicks =
+        hasTransferFault()
+            ? COMPARISON_TICKS
+            : COMPARISON_TICKS * (1 + current.answerTick - current.startTick)
+                + stalls.getStallMarginTicks();
+    if (symptom == null) {
+      undecidedComparisonCount = 0;
+      endComparisons();
+      if (current.target.isWholeShard()) {
+        queueTargets(current.target.shardIndex());
+      }
+      startQueuedComparison();
+    } else if (current.answerTick == NEVER || reference == null) {
+      if (elapsedTicks >= answerTimeoutTicks) {
+        // An object that fails for every replica impairs only its key.
+        if (current.target.isWholeShard()) {
+          lastImpairmentTick = clock.getTick();
+          lastSymptom = symptom;
+          undecidedComparisonCount++;
+        }
+        endComparisons();
+        if (!current.asksPeers || hasTransferFault()) {
+          startComparison(current.target, /* asksPeers= */ true);
+        } else {
+          startQueuedComparison();
+        }
+      }
+    } else if (pauses != null && !current.isReferenceImpaired) {
+      recordLoss(current, CONCLUSIVE_LOSS_SCORE, symptom, reference);
+    } else if (elapsedTicks < timeoutTicks) {
+      // The first attempt may have met a random failure, or the end of an outage.
+      current.sendAttempt();
+    } else if (healthSignals.isSilent(current.target.shardIndex(), elapsedTicks)) {
+      recordLoss(
+          current, current.isReferenceImpaired ? 1 : CONCLUSIVE_LOSS_SCORE, symptom, reference);
+    } else if (current.isReferenceImpaired) {
+      endComparisons();
+    } else {
+      recordLoss(current, 1, symptom, reference);
+    }
+  }
+
+  /** Such a fault lasts while any peer's transfer probe succeeds, however slowly. */
+  private boolean hasTransferFault() {
+    return fault != null
+        && faultTarget.isTransfer()
+        && backgroundProbes.isFailing(faultTarget.shardIndex());
+  }
+
+  private void queueTargets(int shardIndex) {
+    String objectName = store.findFailingObject(shardIndex);
+    if (objectName != null) {
+      queuedTargets.add(new ProbeTarget(shardIndex, objectName, /* isTransfer= */ false));
+    }
+    if (store.hasFailingRetries(shardIndex) && backgroundProbes.pollProbe(shardIndex)) {
+      queuedTargets.add(new ProbeTarget(shardIndex, "", /* isTransfer= */ true));
+    }
+  }
+
+  private void startQueuedComparison() {
+    ProbeTarget target = queuedTargets.poll();
+    if (target != null) {
+      startComparison(target, /* asksPeers= */ target.isTransfer());
+    }
+  }
+
+  private @Nullable String describeStoreSymptom(ProbeComparison current) {
+    if (current.probe.hasSucceeded()) {
+      return healthSignals.describeCommitFailure();
+    }
+    String failure = current.probe.getLastFailure();
+    return "its %s %s"
+        .formatted(
+            current.target.describeRequests(store.getShardCount()),
+            failure == null ? "are slow or unanswered" : "fail (" + failure + ")");
+  }
+
+  private void recordLoss(ProbeComparison lost, int lossScore, String symptom, Member winner) {
+    lastLossTick = clock.getTick();
+    lastImpairmentTick = clock.getTick();
+    score = Math.min(FAULT_SCORE, score + lossScore);
+    if (score == FAULT_SCORE) {
+      fault = symptom + ", while replica " + winner.name() + " is healthy";
+      faultTarget = lost.target;
+    }
+    startComparison(lost.target, /* asksPeers= */ true);
+  }
+
+  private void endComparisons() {
+    comparison = null;
+    reference = null;
+    score = 0;
+  }
+
+  /** Takes part in the trial of {@code sender}, if this replica could take its keys. */
+  public void onProbeRequest(Member sender, ProbeRequest request) {
+    boolean isImpaired =
+        clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS || healthSignals.hasRecentPause();
+    // Two replicas that have each lost another shard must not yield to each other.
+    if (fault != null
+        || localMember.getMember().state().compareTo(Member.State.JOINED) > 0
+        || healthSignals.hasSilentShard(0)
+        || (isImpaired && !request.getShardSilent())
+        || Integer.compareUnsigned(request.getShardIndex(), store.getShardCount()) >= 0) {
+      return;
+    }
+    ProbeResult result =
+        ProbeResult.newBuilder()
+            .setTrialId(request.getTrialId())
+            .setImpaired(isImpaired)
+            .setTransfer(request.getTransfer())
+            .setObjectName(request.getObjectName())
+            .build();
+    new ProbeTarget(request.getShardIndex(), request.getObjectName(), request.getTransfer())
+        .createProbe(
+            store,
+            retryingStore,
+            random,
+            () ->
+                links.send(links.getLink(sender), PeerMessage.newBuilder().setProbeResult(result)))
+        .sendAttempt();
+  }
+
+  public void onProbeResult(Member sender, ProbeResult result) {
+    if (comparison != null
+        && (comparison.startTick == result.getTrialId() || hasTransferFault())
+        && comparison.target.isTransfer() == result.getTransfer()
+        && comparison.target.objectName().equals(result.getObjectName())
+        && comparison.answerTick == NEVER) {
+      comparison.answerTick = clock.getTick();
+      comparison.isReferenceImpaired = result.getImpaired();
+      reference = sender;
+    }
+  }
+}

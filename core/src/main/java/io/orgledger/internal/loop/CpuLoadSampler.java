@@ -1,0 +1,37 @@
+package io.orgledger.internal.loop;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
+/** Measures how busy the scarcest CPU resource of a replica is. Confined to the protocol thread. */
+final class CpuLoadSampler {
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private long sampleNanos = System.nanoTime();
+  private long threadCpuNanos = threads.getCurrentThreadCpuTime();
+  private long processCpuNanos = system.getProcessCpuTime();
+
+  /**
+   * Returns the highest of three busy fractions since the previous call: of the protocol thread, of
+   * the cores that this process may use, and of the machine or container. Only the last includes
+   * the kernel's handling of packets.
+   */
+  double sampleLoad() {
+    long previousNanos = sampleNanos;
+    long previousThreadNanos = threadCpuNanos;
+    long previousProcessNanos = processCpuNanos;
+    sampleNanos = System.nanoTime();
+    threadCpuNanos = threads.getCurrentThreadCpuTime();
+    processCpuNanos = system.getProcessCpuTime();
+    long busyNanos =
+        Math.max(
+            threadCpuNanos - previousThreadNanos,
+            (processCpuNanos - previousProcessNanos) / system.getAvailableProcessors());
+    double ownLoad = (double) busyNanos / (sampleNanos - previousNanos + 1);
+    double machineLoad = system.getCpuLoad();
+    // Math.max would pass on a NaN, which would stop all paced moves.
+    return machineLoad > ownLoad ? machineLoad : ownLoad;
+  }
+}

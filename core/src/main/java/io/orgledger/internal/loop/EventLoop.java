@@ -1,0 +1,316 @@
+package io.orgledger.internal.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.orgledger.internal.base.Scheduler;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.dns.AddressResolverOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.internal.resolver.NameResolver;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol thread of one replica, reader or client, and the threads that do its I/O.
+ *
+ * <p>With up to two processors the protocol thread also does the I/O, since a second thread would
+ * only add context switches. With more, the store and the network have a thread each, which takes
+ * signing, TLS, encoding and system calls off the protocol thread.
+ *
+ * <p>Queued tasks run in batches. A long batch is interrupted for I/O and for urgent tasks, so that
+ * an overloaded replica does not look dead. Timers wait for its end, and so measure the backlog.
+ */
+public final class EventLoop implements Scheduler, Executor, AutoCloseable {
+  private static final int MAX_SINGLE_THREAD_PROCESSOR_COUNT = 2;
+
+  static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
+  private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
+
+  private final VertxInternal vertx;
+  private final NameResolver peerResolver;
+  private final EventExecutor protocolExecutor;
+  private final ContextInternal storeContext;
+  private final ContextInternal networkContext;
+  private final Consumer<Throwable> onFatalError;
+  private final RandomGenerator random;
+
+  /** Created by the first move of a key, since its classes would lengthen the start. */
+  private @Nullable CpuLoadSampler cpuLoad;
+
+  /** Started by its first use, since clients and readers have none. */
+  private @Nullable PauseDetector pauseDetector;
+
+  private final Runnable runQueuedTasks = this::runQueuedTasks;
+  private final Object queueLock = new Object();
+
+  private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
+  private boolean runScheduled;
+
+  /** Volatile for the watchdog. */
+  private volatile long eventNanos = System.nanoTime();
+
+  private volatile boolean stopped;
+
+  // Protocol thread.
+  private ArrayDeque<Runnable> batch = new ArrayDeque<>();
+  private final ArrayDeque<Timer> deferredTimers = new ArrayDeque<>();
+
+  /**
+   * Starts the threads. {@code onFatalError} runs at most once, on the protocol thread, with the
+   * exception that escaped from an event; no event runs after it.
+   */
+  public EventLoop(Consumer<Throwable> onFatalError) {
+    this(
+        onFatalError,
+        Runtime.getRuntime().availableProcessors() > MAX_SINGLE_THREAD_PROCESSOR_COUNT);
+  }
+
+  /** Starts the threads; without {@code separateIoThreads} there is only the protocol thread. */
+  public EventLoop(Consumer<Throwable> onFatalError, boolean separateIoThreads) {
+    this.onFatalError = onFatalError;
+    VertxOptions options =
+        new VertxOptions()
+            .setEventLoopPoolSize(separateIoThreads ? 3 : 1)
+            .setWorkerPoolSize(2)
+            .setPreferNativeTransport(true)
+            .setFileSystemOptions(
+                new FileSystemOptions()
+                    .setClassPathResolvingEnabled(false)
+                    .setFileCachingEnabled(false));
+    vertx = (VertxInternal) Vertx.vertx(options);
+    // Contexts take the event loops of the pool in turn.
+    protocolExecutor = vertx.createEventLoopContext().nettyEventLoop();
+    storeContext = vertx.createEventLoopContext();
+    networkContext = vertx.createEventLoopContext();
+    // Log ids and nonces come from this generator, so its seed must not depend on the clock.
+    random = new SplittableRandom(new SecureRandom().nextLong());
+    peerResolver = new NameResolver(vertx, new AddressResolverOptions().setCacheMaxTimeToLive(0));
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEventNanos() {
+    return eventNanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /**
+   * Queues {@code task} from any thread. All tasks queued before the protocol thread wakes share
+   * one wake-up. The task is dropped if the loop has stopped.
+   */
+  @Override
+  public void execute(Runnable task) {
+    synchronized (queueLock) {
+      if (stopped) {
+        return;
+      }
+      queuedTasks.add(task);
+      if (runScheduled) {
+        return;
+      }
+      runScheduled = true;
+    }
+    submitToThread(runQueuedTasks);
+  }
+
+  @Override
+  public double sampleCpuLoad() {
+    if (cpuLoad == null) {
+      cpuLoad = new CpuLoadSampler();
+    }
+    return cpuLoad.sampleLoad();
+  }
+
+  @Override
+  public long getPausedNanos() {
+    if (pauseDetector == null) {
+      pauseDetector = new PauseDetector();
+      pauseDetector.start(this::isStopped);
+    }
+    return pauseDetector.getPausedNanos();
+  }
+
+  /** Uses the store thread if there is one, since it is the least busy. */
+  @Override
+  public <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
+    if (storeContext.nettyEventLoop().inEventLoop()) {
+      Scheduler.super.computeAsync(computation, callback);
+      return;
+    }
+    storeContext.runOnContext(
+        unused -> {
+          try {
+            T result = computation.get();
+            execute(() -> callback.accept(result));
+          } catch (RuntimeException | Error error) {
+            // Stops the loop, like the failure of any event.
+            execute(
+                () -> {
+                  throw error;
+                });
+          }
+        });
+  }
+
+  /** Runs {@code task} ahead of the queued tasks. Any thread; the caller bounds the number. */
+  public void executeUrgently(Runnable task) {
+    submitToThread(() -> runEvent(task));
+  }
+
+  /** Runs {@code task} periodically, ahead of the queued tasks, until the loop stops. */
+  public void repeatUrgently(long intervalNanos, Runnable task) {
+    protocolExecutor.scheduleWithFixedDelay(
+        () -> runEvent(task), intervalNanos, intervalNanos, NANOSECONDS);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Timer timer = new Timer(task);
+    var future = protocolExecutor.schedule(timer::expire, delayNanos, NANOSECONDS);
+    return () -> {
+      timer.cancelled = true;
+      future.cancel(false);
+    };
+  }
+
+  public boolean isProtocolThread() {
+    return protocolExecutor.inEventLoop();
+  }
+
+  /** Returns whether an event has failed or {@link #close} was called. */
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  /**
+   * Stops all events and closes all sockets. Waits for the threads, unless called on one, and not
+   * for long, since application code may block one.
+   */
+  @Override
+  public void close() {
+    stopped = true;
+    Future<Void> closed = vertx.close();
+    if (!Context.isOnVertxThread()) {
+      closed
+          .toCompletionStage()
+          .toCompletableFuture()
+          .completeOnTimeout(null, CLOSE_TIMEOUT_MILLIS, MILLISECONDS)
+          .join();
+    }
+  }
+
+  public ContextInternal getStoreContext() {
+    return storeContext;
+  }
+
+  /**
+   * Returns a resolver without a cache, since a restarted replica's name moves to a new address.
+   */
+  public NameResolver getPeerResolver() {
+    return peerResolver;
+  }
+
+  public ContextInternal getNetworkContext() {
+    return networkContext;
+  }
+
+  private void submitToThread(Runnable task) {
+    try {
+      protocolExecutor.execute(task);
+    } catch (RejectedExecutionException e) {
+      // Another thread has closed the loop.
+      stopped = true;
+    }
+  }
+
+  private void runQueuedTasks() {
+    if (batch.isEmpty()) {
+      synchronized (queueLock) {
+        ArrayDeque<Runnable> empty = batch;
+        batch = queuedTasks;
+        queuedTasks = empty;
+      }
+    }
+    long startNanos = System.nanoTime();
+    do {
+      runEvent(batch.remove());
+    } while (!batch.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+    if (batch.isEmpty()) {
+      synchronized (queueLock) {
+        while (!deferredTimers.isEmpty()) {
+          queuedTasks.addFirst(deferredTimers.removeLast());
+        }
+        runScheduled = !queuedTasks.isEmpty();
+        if (!runScheduled) {
+          return;
+        }
+      }
+    }
+    // Netty empties its task queue before it polls, but runs a timer only after the next poll.
+    protocolExecutor.schedule(runQueuedTasks, 0, NANOSECONDS);
+  }
+
+  private void runEvent(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    eventNanos = System.nanoTime();
+    try {
+      task.run();
+    } catch (Throwable error) {
+      stopped = true;
+      onFatalError.accept(error);
+    }
+  }
+
+  private final class Timer implements Runnable {
+    private final Runnable task;
+    private volatile boolean cancelled;
+
+    Timer(Runnable task) {
+      this.task = task;
+    }
+
+    void expire() {
+      if (batch.isEmpty()) {
+        runEvent(this);
+      } else {
+        deferredTimers.add(this);
+      }
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        task.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The production event loop, and the futures and callbacks that leave it. */
+package io.orgledger.internal.loop;

@@ -1,0 +1,7 @@
+package io.orgledger.internal.page;
+
+/** The order of a scan. */
+public enum Direction {
+  ASCENDING,
+  DESCENDING
+}

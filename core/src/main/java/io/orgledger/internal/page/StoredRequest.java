@@ -1,0 +1,83 @@
+package io.orgledger.internal.page;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Request;
+
+/**
+ * What the request-id index keeps of a write.
+ *
+ * @param timestampMillis the id's timestamp, or {@link #NO_TIMESTAMP}
+ * @param rejected whether the command rejected the request, so that {@code result} holds the error
+ */
+public record StoredRequest(
+    long idHigh,
+    int idLow,
+    long requestHash,
+    long timestampMillis,
+    long version,
+    ByteString result,
+    boolean rejected) {
+  public static final long NO_TIMESTAMP = Long.MIN_VALUE;
+
+  /** Part of the stored format; "removed" in ASCII. */
+  private static final long REMOVED_RESULT_MASK = 0x72656d6f766564L;
+
+  /** The hash after {@link #markExpiryUndecided}. Part of the stored format; "expired" in ASCII. */
+  public static final long UNDECIDED_EXPIRY_HASH = 0x65787069726564L;
+
+  /** Returns the hash that replaces {@code requestHash} in {@link #markResultRemoved}. */
+  public static long toRemovedResultHash(long requestHash) {
+    return requestHash ^ REMOVED_RESULT_MASK;
+  }
+
+  /** Returns the argument of {@link KeyState#applyWrite} for {@code request}. */
+  public static StoredRequest of(Request request, ByteString result) {
+    return of(request, result, false);
+  }
+
+  /** Like {@link #of(Request, ByteString)}, for a request that may be {@code rejected}. */
+  public static StoredRequest of(Request request, ByteString result, boolean rejected) {
+    return new StoredRequest(
+        request.getIdHigh(),
+        request.getIdLow(),
+        request.getRequestHash(),
+        request.hasIdTimestampMillis() ? request.getIdTimestampMillis() : NO_TIMESTAMP,
+        0,
+        result,
+        rejected);
+  }
+
+  /** Returns this request without its result if its version is below {@code erasedVersion}. */
+  public StoredRequest hideErasedResult(long erasedVersion) {
+    return version >= erasedVersion ? this : withoutResult();
+  }
+
+  public boolean hasTimestamp() {
+    return timestampMillis != NO_TIMESTAMP;
+  }
+
+  /**
+   * Returns this request without its result, and with a hash by which a retry is answered as erased
+   * although the key has no erasure mark. An earlier release answers it with a conflict.
+   */
+  public StoredRequest markResultRemoved() {
+    long hash = result.isEmpty() ? requestHash : toRemovedResultHash(requestHash);
+    return new StoredRequest(
+        idHigh, idLow, hash, timestampMillis, version, ByteString.EMPTY, rejected);
+  }
+
+  /**
+   * Returns this request without its result and hash, so that a request with its id is neither
+   * applied nor answered as a duplicate. Idempotent, since an imported id can be exported again.
+   */
+  public StoredRequest markExpiryUndecided() {
+    return new StoredRequest(
+        idHigh, idLow, UNDECIDED_EXPIRY_HASH, timestampMillis, version, ByteString.EMPTY, rejected);
+  }
+
+  /** Returns this request with an empty result. */
+  public StoredRequest withoutResult() {
+    return new StoredRequest(
+        idHigh, idLow, requestHash, timestampMillis, version, ByteString.EMPTY, rejected);
+  }
+}

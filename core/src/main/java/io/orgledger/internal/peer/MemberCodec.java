@@ -1,0 +1,67 @@
+package io.orgledger.internal.peer;
+
+import static io.orgledger.internal.store.ObjectNames.formatLogId;
+
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+
+/** The encodings of a member: a protobuf record, and the name of its member object. */
+public final class MemberCodec {
+
+  private MemberCodec() {}
+
+  public static MemberRecord toRecord(Member member) {
+    return MemberRecord.newBuilder()
+        .setLogId(member.logId())
+        .setName(member.name())
+        .setGeneration(member.generation())
+        .setAddress(member.address())
+        .setState(MemberRecord.State.valueOf(member.state().name()))
+        .build();
+  }
+
+  /** An unknown state becomes STANDBY, which advances no member that a table already has. */
+  public static Member fromRecord(MemberRecord record) {
+    boolean isKnownState = record.getState() != MemberRecord.State.UNRECOGNIZED;
+    return new Member(
+        record.getLogId(),
+        record.getName(),
+        record.getGeneration(),
+        record.getAddress(),
+        isKnownState ? Member.State.valueOf(record.getState().name()) : Member.State.STANDBY);
+  }
+
+  /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */
+  public static String getObjectName(Member member) {
+    String fields =
+        String.join(
+            ".",
+            formatLogId(member.logId()),
+            Long.toString(member.generation()),
+            ObjectNames.encodeBase64(member.name()),
+            ObjectNames.encodeBase64(member.address()));
+    return ObjectNames.MEMBER_PREFIX + ObjectNames.splitIntoSegments(fields);
+  }
+
+  /** Returns the member that a member object names. The name has no state, so it gets the first. */
+  public static Member parseObjectName(String objectName) throws CorruptObjectException {
+    String[] fields =
+        ObjectNames.joinSegments(objectName.substring(ObjectNames.MEMBER_PREFIX.length()))
+            .split("\\.", -1);
+    if (fields.length != 4) {
+      throw new CorruptObjectException(objectName, "expected 4 name fields, got " + fields.length);
+    }
+    try {
+      return new Member(
+          Long.parseUnsignedLong(fields[0], 16),
+          ObjectNames.decodeBase64(fields[2]),
+          Long.parseLong(fields[1]),
+          ObjectNames.decodeBase64(fields[3]),
+          Member.State.STANDBY);
+    } catch (IllegalArgumentException e) {
+      throw new CorruptObjectException(objectName, "malformed name: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.orgledger.internal.requestid;
+
+import io.orgledger.api.SavedRequest;
+import io.orgledger.internal.page.IdRecords;
+import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.proto.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the record that a request repeats. An id that was reused after its window has several
+ * records, and a retry of each of those writes must find its own.
+ */
+final class IdMatcher {
+  private static final int SAME_ID = 1;
+  private static final int SAME_HASH = 2;
+  private static final int SAME_HASH_AND_TIMESTAMP = 3;
+
+  private IdMatcher() {}
+
+  /** Returns the record that is more like {@code request}, or else the later one. */
+  static IdRecords.@Nullable Match selectMatch(
+      Request request, IdRecords.@Nullable Match first, IdRecords.@Nullable Match second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    int order = Integer.compare(computeRank(request, first), computeRank(request, second));
+    return order > 0 || (order == 0 && first.request().version() > second.request().version())
+        ? first
+        : second;
+  }
+
+  /** Returns whether no older record can be a better match. */
+  static boolean isExact(Request request, IdRecords.@Nullable Match match) {
+    return match != null && computeRank(request, match) == SAME_HASH_AND_TIMESTAMP;
+  }
+
+  /** Of an id that was imported without its content, only the timestamp can be compared. */
+  static boolean hasSameContent(Request request, StoredRequest stored) {
+    return stored.requestHash() == request.getRequestHash()
+        && (stored.requestHash() != SavedRequest.ANY_HASH
+            || stored.timestampMillis() == StoredRequest.NO_TIMESTAMP
+            || !request.hasIdTimestampMillis()
+            || stored.timestampMillis() == request.getIdTimestampMillis());
+  }
+
+  private static int computeRank(Request request, IdRecords.Match match) {
+    if (match.request().requestHash() != request.getRequestHash()) {
+      return SAME_ID;
+    }
+    long timestampMillis =
+        request.hasIdTimestampMillis()
+            ? request.getIdTimestampMillis()
+            : StoredRequest.NO_TIMESTAMP;
+    return match.request().timestampMillis() == timestampMillis
+        ? SAME_HASH_AND_TIMESTAMP
+        : SAME_HASH;
+  }
+}

@@ -1,0 +1,125 @@
+package io.orgledger.internal.s3;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.s3.S3Exchange.Reply;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.Accepted;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Deleted;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.Listed;
+import io.orgledger.internal.store.ObjectStore.NotModified;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.ObjectStore.Rejected;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.utils.Md5Utils;
+
+/** Interprets S3 responses. A parser returns null for a reply that is not a documented outcome. */
+final class S3Replies {
+
+  private S3Replies() {}
+
+  static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
+    // A server may answer 200 to a range that covers the whole object.
+    boolean isWholeObjectExpected =
+        request.length() == 0 || (request.offset() == 0 && reply.body().size() <= request.length());
+    boolean hasExpectedBytes =
+        reply.status() == 200
+            ? isWholeObjectExpected
+            : reply.status() == 206 && request.length() > 0;
+    if (hasExpectedBytes && reply.etag() != null) {
+      return new Found(reply.body(), reply.etag());
+    }
+    if (reply.status() == 416 && request.length() > 0) {
+      // The range starts past the end. The caller reports the short read; a retry cannot help.
+      return new Found(ByteString.EMPTY, "");
+    }
+    if (reply.status() == 304 && request.ifNoneMatch() != null) {
+      return new NotModified();
+    }
+    return isNoSuchKey(reply) ? new Absent() : null;
+  }
+
+  /** Returns whether the body fills the requested range, or has its ETag as its MD5 hash. */
+  static boolean isVerifiablyComplete(GetRequest request, Found found) {
+    return (request.length() > 0 && found.body().size() == request.length())
+        || found
+            .etag()
+            .contains(
+                HexFormat.of().formatHex(Md5Utils.computeMD5Hash(found.body().toByteArray())));
+  }
+
+  static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {
+    if (reply.status() == 200 && reply.etag() != null) {
+      return new Accepted(reply.etag());
+    }
+    boolean isRejected =
+        reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));
+    return isRejected ? new Rejected() : null;
+  }
+
+  static @Nullable ListResult parseListReply(String shardPrefix, Reply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    boolean isComplete = document.getText("IsTruncated").equals("false");
+    String token = document.getText("NextContinuationToken");
+    if (reply.status() != 200
+        || !document.rootName().equals("ListBucketResult")
+        || (!isComplete && token.isEmpty())) {
+      return null;
+    }
+    List<String> names =
+        document.getTexts("Key").stream().map(key -> key.substring(shardPrefix.length())).toList();
+    return new Listed(names, isComplete ? null : token);
+  }
+
+  /** DeleteObjects reports the failure of a key inside a response with status 200. */
+  static @Nullable DeleteResult parseDeleteReply(Reply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    boolean isDeleted =
+        reply.status() == 200
+            && document.rootName().equals("DeleteResult")
+            && document.getTexts("Code").stream().allMatch("NoSuchKey"::equals);
+    return isDeleted ? new Deleted() : null;
+  }
+
+  /**
+   * A missing bucket, or a proxy, also answers 404, and neither shows that the object is absent.
+   */
+  private static boolean isNoSuchKey(Reply reply) {
+    return reply.status() == 404
+        && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
+  }
+
+  static Failed describeReply(Reply reply) {
+    S3Xml error = S3Xml.parseDocument(reply.body());
+    String reason =
+        "status " + reply.status() + " " + error.getText("Code") + " " + error.getText("Message");
+    return new Failed(classifyError(reply.status(), error.getText("Code")), reason.strip());
+  }
+
+  static FailureKind classifyError(int status, String code) {
+    return switch (status) {
+      case 429, 503 -> FailureKind.THROTTLED;
+      case 409 ->
+          code.equals("ConditionalRequestConflict") ? FailureKind.CONFLICT : FailureKind.TRANSIENT;
+      case 400 ->
+          switch (code) {
+            // S3 reports an upload that was too slow with status 400, and expects a retry.
+            case "RequestTimeout" -> FailureKind.TRANSIENT;
+            case "EntityTooLarge" -> FailureKind.TOO_LARGE;
+            default -> FailureKind.PERMANENT;
+          };
+      case 413 -> FailureKind.TOO_LARGE;
+      case 301, 308, 401, 403, 404, 405, 411, 414, 415, 431, 501 -> FailureKind.PERMANENT;
+      default -> FailureKind.TRANSIENT;
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package io.orgledger.internal.s3;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.loop.WarningLog;
+import io.vertx.core.Future;
+import io.vertx.core.internal.ContextInternal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.InstanceProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.utils.Lazy;
+
+/** Signs requests with SigV4. A worker thread renews the credentials, since providers block. */
+public final class S3Signer {
+  /** The SDK's providers cache, and renew at least a minute before their credentials expire. */
+  private static final long REFRESH_INTERVAL_MILLIS = 2_000;
+
+  /** Without the optimizing compiler, SHA-256 takes 4 ms for this many bytes. */
+  private static final int MAX_INLINE_PAYLOAD_BYTES = 256 << 10;
+
+  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+  private final WarningLog warningLog = new WarningLog(S3Signer.class);
+  private final ContextInternal context;
+  private final AwsCredentialsProvider provider;
+  private final String region;
+  private volatile AwsCredentials credentials;
+
+  /** Resolves the region and the first credentials on the calling thread. */
+  public S3Signer(ContextInternal context, StoreLocation location) {
+    this.context = context;
+    AwsCredentialsProvider configuredProvider = location.getCredentialsProvider();
+    provider = configuredProvider != null ? configuredProvider : createDefaultProvider(location);
+    String configuredRegion = location.getRegion();
+    try {
+      region = configuredRegion != null ? configuredRegion : resolveRegion(location);
+      credentials = provider.resolveCredentials();
+    } catch (SdkException e) {
+      throw Futures.newFailure(
+          "no AWS region or credentials for "
+              + location
+              + "; set AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or another standard"
+              + " AWS setting: "
+              + e.getMessage());
+    }
+    scheduleRefresh();
+  }
+
+  String getRegion() {
+    return region;
+  }
+
+  /** Over plain HTTP the signature covers the payload; over TLS the SDK's signer omits its hash. */
+  SdkHttpRequest signRequest(SdkHttpRequest request, @Nullable ContentStreamProvider payload) {
+    return signer
+        .sign(
+            builder ->
+                builder
+                    .identity(credentials)
+                    .request(request)
+                    .payload(payload)
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                    .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                    .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                    .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
+        .request();
+  }
+
+  /**
+   * Signs a large body on a worker thread, so that its hash delays no commit. Unless {@code
+   * isUrgent}, one body is hashed at a time, or the workers would take most of a single core.
+   */
+  Future<SdkHttpRequest> signRequestAsync(
+      SdkHttpRequest request, ByteString body, boolean isUrgent) {
+    return body.size() <= MAX_INLINE_PAYLOAD_BYTES
+        ? Future.succeededFuture(signRequest(request, body.isEmpty() ? null : body::newInput))
+        : context.executeBlocking(
+            () -> signRequest(request, body::newInput), /* ordered= */ !isUrgent);
+  }
+
+  private void scheduleRefresh() {
+    context.setTimer(REFRESH_INTERVAL_MILLIS, timerId -> refreshCredentials());
+  }
+
+  private void refreshCredentials() {
+    try {
+      context
+          .executeBlocking(provider::resolveCredentials, /* ordered= */ false)
+          .onSuccess(renewed -> credentials = renewed)
+          .onFailure(e -> warningLog.logWarning("cannot renew AWS credentials: {}", e.toString()))
+          .onComplete(result -> scheduleRefresh());
+    } catch (RejectedExecutionException closing) {
+      // Vert.x stops its workers before its event loops, so the timer can fire in between.
+    }
+  }
+
+  /**
+   * Returns the SDK's default chain, whose last step can be left out and whose steps load lazily.
+   */
+  private static AwsCredentialsProvider createDefaultProvider(StoreLocation location) {
+    var chain =
+        AwsCredentialsProviderChain.builder()
+            .addCredentialsProvider(SystemPropertyCredentialsProvider.create())
+            .addCredentialsProvider(EnvironmentVariableCredentialsProvider.create())
+            .addCredentialsProvider(
+                new LazyProvider(() -> WebIdentityTokenFileCredentialsProvider.create()))
+            .addCredentialsProvider(new LazyProvider(S3Signer::createProfileProvider))
+            .addCredentialsProvider(new LazyProvider(() -> ContainerCredentialsProvider.create()));
+    if (location.isInstanceMetadataEnabled()) {
+      chain.addCredentialsProvider(
+          new LazyProvider(() -> InstanceProfileCredentialsProvider.create()));
+    }
+    return chain.build();
+  }
+
+  /** Without a supplier the file is read once, and its temporary credentials would expire. */
+  private static AwsCredentialsProvider createProfileProvider() {
+    return ProfileCredentialsProvider.builder()
+        .profileFile(ProfileFileSupplier.defaultSupplier())
+        .build();
+  }
+
+  private static String resolveRegion(StoreLocation location) {
+    List<AwsRegionProvider> providers = new ArrayList<>();
+    providers.add(new SystemSettingsRegionProvider());
+    providers.add(() -> new AwsProfileRegionProvider().getRegion());
+    if (location.isInstanceMetadataEnabled()) {
+      providers.add(() -> new InstanceProfileRegionProvider().getRegion());
+    }
+    if (location.getShards().get(0).endpoint() != null) {
+      providers.add(() -> Region.US_EAST_1);
+    }
+    return new AwsRegionProviderChain(providers.toArray(AwsRegionProvider[]::new)).getRegion().id();
+  }
+
+  /** Defers a provider's class loading until the chain reaches it. */
+  private static final class LazyProvider implements AwsCredentialsProvider {
+    private final Lazy<AwsCredentialsProvider> delegate;
+
+    LazyProvider(Supplier<AwsCredentialsProvider> factory) {
+      delegate = new Lazy<>(factory);
+    }
+
+    @Override
+    public AwsCredentials resolveCredentials() {
+      return delegate.getValue().resolveCredentials();
+    }
+
+    @Override
+    public String toString() {
+      return delegate.hasValue() ? delegate.getValue().toString() : "unused provider";
+    }
+  }
+}

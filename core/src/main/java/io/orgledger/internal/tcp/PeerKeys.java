@@ -1,0 +1,253 @@
+package io.orgledger.internal.tcp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.bucket.BlockingShard;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.loop.WarningLog;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.StoreClient;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides who is a peer: a process whose public key is in the bucket, under the epoch that the
+ * {@code cluster} object names. Publishing a key takes write access, and the bucket holds no
+ * secret. Confined to the network thread, except where a method says otherwise.
+ *
+ * <p>When the epoch changes, the process publishes a new key, forgets all verified ones, and closes
+ * its peer connections.
+ */
+public final class PeerKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerKeys.class);
+  public static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long DELETE_TIMEOUT_MILLIS = 500;
+
+  /** Peers that have rotated refuse this process until its new key is stored. */
+  private static final long PUT_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Unauthenticated callers cause lookups, which must leave store connections for the commits. */
+  private static final int MAX_RUNNING_LOOKUP_COUNT = 64;
+
+  private static final int MAX_WAITING_LOOKUP_COUNT = 4096;
+
+  private final EventLoop loop;
+  private final ObjectStore store;
+  private final StoreClient client;
+  private final WarningLog warningLog = new WarningLog(PeerKeys.class);
+  private final Set<FrameSocket> sockets = new HashSet<>();
+
+  /** Running and successful lookups by object name, which includes the epoch. */
+  private final Map<String, Future<Boolean>> lookups = new HashMap<>();
+
+  private final Queue<Runnable> waitingLookups = new ArrayDeque<>();
+  private int runningLookupCount;
+  private boolean refreshing;
+  private boolean refreshRequested;
+  private volatile ClusterRecord cluster;
+  private volatile PeerIdentity identity;
+  private volatile boolean closed;
+
+  /** The time of the latest sign of a rotation. */
+  private volatile long rotationNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
+
+  private PeerKeys(
+      EventLoop loop, ObjectStore store, ClusterRecord cluster, PeerIdentity identity) {
+    this.loop = loop;
+    this.store = store;
+    this.cluster = cluster;
+    this.identity = identity;
+    client = new StoreClient(store, loop, () -> !closed);
+  }
+
+  /** Creates this process's key and publishes it. Blocks, so not on the event loop. */
+  public static PeerKeys publish(EventLoop loop, ObjectStore store, ClusterRecord cluster) {
+    PeerIdentity identity = new PeerIdentity(cluster.getPeerKeyEpoch());
+    new BlockingShard(store, "the store")
+        .putObject(identity.getObjectName(), identity.encodeObject(), PutCondition.NONE);
+    PeerKeys keys = new PeerKeys(loop, store, cluster, identity);
+    loop.execute(keys::schedulePoll);
+    return keys;
+  }
+
+  /** Returns the {@code cluster} object as the latest poll read it. */
+  public ClusterRecord getClusterRecord() {
+    return cluster;
+  }
+
+  long getClusterId() {
+    return cluster.getClusterId();
+  }
+
+  PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  /**
+   * Returns whether {@code peerKey} is published, after one GET for a key that is not yet known.
+   * The next rotation closes {@code socket}, on which the key was presented.
+   */
+  Future<Boolean> verifyKey(ByteString peerKey, FrameSocket socket) {
+    if (peerKey.size() != PeerIdentity.PUBLIC_KEY_BYTES) {
+      return Future.succeededFuture(false);
+    }
+    sockets.add(socket);
+    socket.getCloseReason().onSuccess(reason -> sockets.remove(socket));
+    String name = ObjectNames.getPeerKeyName(identity.epoch, peerKey);
+    Future<Boolean> known = lookups.get(name);
+    if (known != null) {
+      return known;
+    }
+    if (waitingLookups.size() >= MAX_WAITING_LOOKUP_COUNT) {
+      return Future.succeededFuture(false);
+    }
+    if (lookups.size() >= PeerIdentity.MAX_CACHED_KEY_COUNT) {
+      lookups.clear();
+    }
+    Promise<Boolean> lookup = Promise.promise();
+    lookups.put(name, lookup.future());
+    waitingLookups.add(() -> getObject(name, result -> finishLookup(name, lookup, result)));
+    startLookup();
+    return lookup.future();
+  }
+
+  /**
+   * Rereads the epoch, and publishes this process's key again if it is missing. A refused handshake
+   * calls this on both sides, so a rotation spreads without waiting for the poll.
+   */
+  void requestRefresh() {
+    refreshRequested = refreshing;
+    if (!refreshing) {
+      refreshing = true;
+      getObject(ObjectNames.CLUSTER, this::publishForEpoch);
+    }
+  }
+
+  /** Notes that a peer and this process have not accepted each other's keys. */
+  void recordRefusal() {
+    rotationNanos = System.nanoTime();
+    requestRefresh();
+  }
+
+  /** Returns whether this process or a peer may still lack a key of the new epoch. Any thread. */
+  boolean isRotating() {
+    return System.nanoTime() - rotationNanos < POLL_INTERVAL_NANOS;
+  }
+
+  /** Deletes this process's key, and blocks for a short time. Not on the event loop. */
+  void close() {
+    closed = true;
+    if (!loop.isStopped()) {
+      CompletableFuture<Boolean> deleted = new CompletableFuture<>();
+      store.delete(List.of(identity.getObjectName()), result -> deleted.complete(true));
+      deleted.completeOnTimeout(false, DELETE_TIMEOUT_MILLIS, MILLISECONDS).join();
+    }
+  }
+
+  private void startLookup() {
+    if (runningLookupCount < MAX_RUNNING_LOOKUP_COUNT && !waitingLookups.isEmpty()) {
+      runningLookupCount++;
+      waitingLookups.remove().run();
+    }
+  }
+
+  private void finishLookup(String name, Promise<Boolean> lookup, GetResult result) {
+    runningLookupCount--;
+    startLookup();
+    if (!(result instanceof Found)) {
+      lookups.remove(name);
+    }
+    lookup.complete(result instanceof Found);
+  }
+
+  private void publishForEpoch(GetResult clusterObject) {
+    long epoch = readEpoch(clusterObject);
+    PeerIdentity next = epoch == identity.epoch ? identity : new PeerIdentity(epoch);
+    getObject(
+        next.getObjectName(),
+        result -> {
+          if (result instanceof Found) {
+            finishRefresh(next);
+          } else {
+            client.compareAndSwap(
+                next.getObjectName(),
+                next.encodeObject(),
+                /* expectedEtag= */ null,
+                PUT_HEDGE_DELAY_NANOS,
+                swap -> runOnNetworkThread(() -> finishRefresh(next)));
+          }
+        });
+  }
+
+  private long readEpoch(GetResult clusterObject) {
+    try {
+      if (!(clusterObject instanceof Found found)) {
+        throw new CorruptObjectException(ObjectNames.CLUSTER, "deleted");
+      }
+      cluster =
+          ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
+      return cluster.getPeerKeyEpoch();
+    } catch (CorruptObjectException e) {
+      warningLog.logWarning(
+          "cannot check for a rotation of the peer keys: {}", String.valueOf(e.getMessage()));
+      return identity.epoch;
+    }
+  }
+
+  private void finishRefresh(PeerIdentity next) {
+    if (next.epoch != identity.epoch) {
+      LOG.info("the peer keys were rotated: published {}", next.getObjectName());
+      identity = next;
+      rotationNanos = System.nanoTime();
+      lookups.clear();
+      List.copyOf(sockets).forEach(socket -> socket.close("the peer keys were rotated"));
+    }
+    loop.schedule(MIN_REFRESH_INTERVAL_NANOS, () -> runOnNetworkThread(this::allowRefresh));
+  }
+
+  private void allowRefresh() {
+    refreshing = false;
+    if (refreshRequested) {
+      requestRefresh();
+    }
+  }
+
+  private void schedulePoll() {
+    loop.schedule(
+        POLL_INTERVAL_NANOS,
+        () -> {
+          runOnNetworkThread(this::requestRefresh);
+          schedulePoll();
+        });
+  }
+
+  private void getObject(String name, Consumer<GetResult> callback) {
+    client.get(GetRequest.of(name), result -> runOnNetworkThread(() -> callback.accept(result)));
+  }
+
+  private void runOnNetworkThread(Runnable task) {
+    loop.getNetworkContext().runOnContext(unused -> task.run());
+  }
+}

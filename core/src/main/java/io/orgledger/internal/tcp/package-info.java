@@ -1,0 +1,2 @@
+/** The TCP transport for peers and Java clients. */
+package io.orgledger.internal.tcp;

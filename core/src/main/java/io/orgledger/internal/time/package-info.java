@@ -1,0 +1,2 @@
+/** The cluster's clock, which decides when request ids expire. */
+package io.orgledger.internal.time;

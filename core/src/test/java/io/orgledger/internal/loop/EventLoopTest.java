@@ -1,0 +1,116 @@
+package io.orgledger.internal.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.base.Scheduler.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class EventLoopTest {
+  private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  private final EventLoop loop = new EventLoop(fatalError::complete, false);
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void runsTasksFromAnotherThreadInSubmissionOrder() throws Exception {
+    List<Integer> indexes = new ArrayList<>();
+    CompletableFuture<Boolean> onProtocolThread = new CompletableFuture<>();
+    IntStream.range(0, 50_000).forEach(index -> loop.execute(() -> indexes.add(index)));
+    loop.execute(() -> onProtocolThread.complete(loop.isProtocolThread()));
+
+    assertThat(onProtocolThread.get()).isTrue();
+    assertThat(indexes).hasSize(50_000).isSorted();
+  }
+
+  @Test
+  void computesOnAnotherThreadAndStopsIfTheComputationThrows() throws Exception {
+    var fatalError = new CompletableFuture<Throwable>();
+    try (var threaded = new EventLoop(fatalError::complete, /* separateIoThreads= */ true)) {
+      var onProtocolThread = new CompletableFuture<List<Boolean>>();
+      threaded.execute(
+          () ->
+              threaded.computeAsync(
+                  threaded::isProtocolThread,
+                  result ->
+                      onProtocolThread.complete(List.of(result, threaded.isProtocolThread()))));
+      assertThat(onProtocolThread.get()).containsExactly(false, true);
+
+      threaded.execute(() -> threaded.computeAsync(() -> Integer.parseInt("x"), result -> {}));
+      assertThat(fatalError.get()).isInstanceOf(NumberFormatException.class);
+      assertThat(threaded.isStopped()).isTrue();
+    }
+  }
+
+  @Test
+  void runsTimersWhileATaskResubmitsItselfAndSkipsCancelledOnes() throws Exception {
+    CompletableFuture<String> firstTimer = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.schedule(0, () -> firstTimer.complete("cancelled")).cancel();
+          loop.schedule(MILLISECONDS.toNanos(5), () -> firstTimer.complete("active"));
+          resubmitTask();
+        });
+
+    assertThat(firstTimer.get()).isEqualTo("active");
+  }
+
+  @Test
+  void interruptsLongBatchForUrgentTaskButNotForTimers() throws Exception {
+    List<String> events = new ArrayList<>();
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          List<Cancellable> timers = new ArrayList<>();
+          loop.execute(
+              () -> {
+                timers.add(loop.schedule(0, () -> events.add("cancelled timer")));
+                loop.schedule(0, () -> events.add("timer"));
+                loop.executeUrgently(() -> events.add("urgent"));
+                loop.execute(() -> result.complete(events));
+                long startNanos = System.nanoTime();
+                while (System.nanoTime() - startNanos < EventLoop.SLICE_NANOS) {
+                  Thread.onSpinWait();
+                }
+              });
+          loop.execute(() -> events.add("task"));
+          loop.execute(() -> timers.get(0).cancel());
+        });
+
+    assertThat(result.get()).containsExactly("urgent", "task", "timer");
+  }
+
+  @Test
+  void runsNoEventAfterOneHasThrown() throws Exception {
+    List<String> events = new CopyOnWriteArrayList<>();
+    IllegalStateException error = new IllegalStateException("violation");
+    loop.execute(
+        () -> {
+          loop.execute(() -> events.add("task"));
+          loop.schedule(0, () -> events.add("timer"));
+          throw error;
+        });
+
+    assertThat(fatalError.get()).isSameAs(error);
+    CompletableFuture<Boolean> laterTimer = new CompletableFuture<>();
+    loop.getNetworkContext().setTimer(5, timerId -> laterTimer.complete(true));
+    laterTimer.get();
+    assertThat(loop.isStopped()).isTrue();
+    assertThat(events).isEmpty();
+  }
+
+  private void resubmitTask() {
+    loop.execute(this::resubmitTask);
+  }
+}

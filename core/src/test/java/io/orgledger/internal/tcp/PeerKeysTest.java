@@ -1,0 +1,213 @@
+package io.orgledger.internal.tcp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.HandshakeChallenge;
+import io.orgledger.internal.proto.HandshakeProof;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.tcp.ClientAccess.Level;
+import io.vertx.core.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Only a process that can write to the bucket is a peer. */
+@Timeout(30)
+class PeerKeysTest {
+  private static final String FAILURE = "connection failure";
+  private static final PeerMessage MESSAGE = PeerMessage.newBuilder().setSequence(1).build();
+
+  private final NavigableMap<String, Found> bucket = new ConcurrentSkipListMap<>();
+  private final List<Peer> peers = new ArrayList<>();
+
+  @AfterEach
+  void closePeers() {
+    peers.forEach(peer -> peer.loop.close());
+  }
+
+  @Test
+  void exchangesNothingWithAProcessThatCanOnlyRead() throws Exception {
+    Peer replica = new Peer(/* canWrite= */ true);
+    Peer reader = new Peer(/* canWrite= */ false);
+
+    reader.sendMessage(replica);
+    assertThat(reader.events.take()).isEqualTo(FAILURE);
+    replica.sendMessage(reader);
+    assertThat(replica.events.take()).isEqualTo(FAILURE);
+
+    assertThat(replica.events).isEmpty();
+    assertThat(reader.events).doesNotContain(MESSAGE);
+  }
+
+  @Test
+  void refusesACopiedPublicKeyAndASharedSecret() throws Exception {
+    Peer replica = new Peer(true);
+    Peer other = new Peer(true);
+    ByteString token = ByteString.copyFromUtf8("token");
+    // The handshake is refused, so no request needs an engine.
+    replica.network.serveClients(null, new ClientAccess("token", null, request -> Level.API));
+
+    for (ByteString key : List.of(other.keys.getIdentity().publicKey, ByteString.EMPTY)) {
+      CompletableFuture<Object> outcome = new CompletableFuture<>();
+      Handshake.Initiator initiator =
+          socket -> {
+            socket.setFrameHandler(
+                frame ->
+                    Handshake.sendProof(
+                            socket,
+                            HandshakeChallenge.parseFrom(frame),
+                            HandshakeProof.newBuilder().setPublicKey(key),
+                            token)
+                        .onComplete(outcome::complete, e -> outcome.complete(e.getMessage())));
+            return Promise.<Long>promise().future();
+          };
+      new Transport(other.loop, initiator, null, new MemoryBudget(320 << 20))
+          .connect("127.0.0.1:" + replica.network.getPort(), new IgnoringListener());
+
+      assertThat(outcome.get()).asString().startsWith("unknown peer key");
+    }
+  }
+
+  @Test
+  void rotationEndsTheAccessOfAProcessThatCanNoLongerWrite() throws Exception {
+    Peer first = new Peer(true);
+    Peer second = new Peer(true);
+    Peer revoked = new Peer(true);
+    waitUntilDelivered(second, first);
+    waitUntilDelivered(revoked, first);
+    ByteString oldKey = second.keys.getIdentity().publicKey;
+
+    revoked.canWrite = false;
+    bucket.put(
+        ObjectNames.CLUSTER,
+        new Found(
+            ObjectFormat.CLUSTER.encode(ClusterRecord.newBuilder().setPeerKeyEpoch(7).build()),
+            "rotated"));
+    first.loop.getNetworkContext().runOnContext(unused -> first.keys.requestRefresh());
+
+    assertThat(revoked.events.take()).as("the open connection is closed").isEqualTo(FAILURE);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      revoked.sendMessage(first);
+      assertThat(revoked.events.take()).isEqualTo(FAILURE);
+    }
+    assertThat(first.events).doesNotContain(MESSAGE);
+    long startNanos = System.nanoTime();
+    waitUntilDelivered(second, first);
+    assertThat(System.nanoTime() - startNanos).as("not by the poll").isLessThan(5_000_000_000L);
+    assertThat(second.keys.getIdentity().publicKey).isNotEqualTo(oldKey);
+  }
+
+  @Test
+  void publishesADeletedKeyAgainAndDeletesItOnClose() throws Exception {
+    Peer first = new Peer(true);
+    Peer second = new Peer(true);
+    bucket.clear();
+
+    waitUntilDelivered(first, second);
+    assertThat(bucket).hasSize(2);
+    first.network.close();
+
+    assertThat(bucket).containsOnlyKeys(second.keys.getIdentity().getObjectName());
+  }
+
+  private static void waitUntilDelivered(Peer sender, Peer receiver) throws Exception {
+    sender.sendMessage(receiver);
+    while (!receiver.events.remove(MESSAGE)) {
+      if (sender.events.poll(10, MILLISECONDS) != null) {
+        sender.sendMessage(receiver);
+      }
+    }
+  }
+
+  private static final class IgnoringListener implements Connection.Listener<byte[]> {
+    @Override
+    public byte[] decodeFrame(byte[] frame) {
+      return frame;
+    }
+
+    @Override
+    public void onMessage(byte[] message) {}
+
+    @Override
+    public void onClosed(Connection.CloseCause cause, String reason) {}
+  }
+
+  /** A process whose puts, while it cannot write, are reported as accepted and have no effect. */
+  private final class Peer implements Network.Listener, ObjectStore {
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final EventLoop loop = new EventLoop(Throwable::printStackTrace, true);
+    final ObjectStore store = new InMemoryObjectStore(bucket, loop, 1000);
+    final PeerKeys keys;
+    final TcpNetwork network;
+    volatile boolean canWrite;
+
+    Peer(boolean canWrite) {
+      this.canWrite = canWrite;
+      peers.add(this);
+      keys = PeerKeys.publish(loop, this, ClusterRecord.getDefaultInstance());
+      network =
+          TcpNetwork.bind(
+              loop, "127.0.0.1:0", keys, null, new Metrics(), new MemoryBudget(320 << 20));
+      network.setListener(this);
+    }
+
+    void sendMessage(Peer target) {
+      loop.execute(() -> network.send("127.0.0.1:" + target.network.getPort(), MESSAGE));
+    }
+
+    @Override
+    public void onMessage(PeerMessage message) {
+      events.add(message);
+    }
+
+    @Override
+    public void onConnectionFailure(String address, boolean refused) {
+      events.add(FAILURE);
+    }
+
+    @Override
+    public void get(GetRequest request, Consumer<GetResult> callback) {
+      store.get(request, callback);
+    }
+
+    @Override
+    public void put(
+        String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+      if (canWrite) {
+        store.put(name, body, condition, callback);
+      } else {
+        loop.execute(() -> callback.accept(new Accepted("ignored")));
+      }
+    }
+
+    @Override
+    public void list(String prefix, String continuationToken, Consumer<ListResult> callback) {
+      store.list(prefix, continuationToken, callback);
+    }
+
+    @Override
+    public void delete(List<String> names, Consumer<DeleteResult> callback) {
+      store.delete(names, callback);
+    }
+  }
+}

@@ -1,0 +1,659 @@
+package io.orgledger.internal.tcp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import io.orgledger.api.TlsSettings;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.Forward;
+import io.orgledger.internal.proto.HandshakeChallenge;
+import io.orgledger.internal.proto.HandshakeResult;
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.proto.Ping;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetServer;
+import io.vertx.core.net.NetSocket;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(30)
+class TcpNetworkTest {
+
+  private final NavigableMap<String, Found> bucket = new TreeMap<>();
+  private final List<Peer> peers = new ArrayList<>();
+
+  private record Failure(String address, boolean refused) {}
+
+  @AfterEach
+  void closePeers() {
+    peers.forEach(peer -> peer.loop.close());
+    peers.forEach(peer -> assertThat(peer.fatalErrors).isEmpty());
+  }
+
+  @Test
+  void deliversPingAheadOfQueuedTasks() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
+    receiver.loop.execute(
+        () -> {
+          // Without the ping, this batch takes 20 s.
+          for (int index = 0; index < 20_000; index++) {
+            receiver.loop.execute(
+                () -> LockSupport.parkNanos(receiver.events.isEmpty() ? 1_000_000 : 0));
+          }
+          receiver.loop.execute(() -> receiver.events.add("end of batch"));
+          sender.sendMessages(receiver.address, List.of(ping));
+        });
+
+    assertThat(receiver.events.take()).isEqualTo(ping);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversSmallMessagesInOrderAndAheadOfQueuedLargeOnes(boolean separateIoThreads)
+      throws Exception {
+    Peer sender = new Peer(bucket, null, separateIoThreads);
+    Peer receiver = new Peer(bucket, null, separateIoThreads);
+    List<PeerMessage> messages =
+        new ArrayList<>(List.of(PeerMessage.getDefaultInstance(), createMessage(20 << 20)));
+    for (int size = 0; size < 2_000; size++) {
+      messages.add(createMessage(size));
+    }
+    sender.sendMessages(receiver.address, List.copyOf(messages));
+
+    messages.add(messages.remove(1));
+    for (PeerMessage message : messages) {
+      assertThat(receiver.events.take().equals(message)).isTrue();
+    }
+  }
+
+  @Test
+  void deliversQueuedMessagesBeforeClosingAndThenRefusesConnections() throws Exception {
+    Peer draining = new Peer(bucket, null, false);
+    Peer other = new Peer(bucket, null, false);
+    other.sendMessages(draining.address, List.of(createMessage(1)));
+    draining.events.take();
+    draining.sendMessages(other.address, List.of(createMessage(4 << 20)));
+    draining.network.close();
+    draining.loop.close();
+
+    assertThat(List.of(other.events.take(), other.events.take()))
+        .containsExactlyInAnyOrder(createMessage(4 << 20), new Failure(draining.address, false));
+    other.sendMessages(draining.address, List.of(createMessage(1)));
+    assertThat(other.events.take()).isEqualTo(new Failure(draining.address, true));
+  }
+
+  @Test
+  void answersOnlyOwnershipMessagesOfTheSameLogOverAnAcceptedConnection() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    Peer advertised = new Peer(bucket, null, false);
+    PeerMessage relayed = createOwnershipMessage(3, 2).toBuilder().setRelayed(true).build();
+    sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2), relayed));
+    receiver.events.take();
+    receiver.events.take();
+    PeerMessage answer = createOwnershipMessage(2, 1);
+    List<PeerMessage> others =
+        List.of(
+            createOwnershipMessage(2, 3),
+            answer.toBuilder().setPing(Ping.getDefaultInstance()).build(),
+            answer.toBuilder().setDestinationAddress(sender.address).build());
+
+    receiver.sendMessages(advertised.address, List.of(answer));
+    receiver.sendMessages(advertised.address, others);
+
+    assertThat(sender.events.take()).isEqualTo(answer);
+    assertThat(
+            List.of(advertised.events.take(), advertised.events.take(), advertised.events.take()))
+        .containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  private static PeerMessage createOwnershipMessage(long senderLogId, long targetLogId) {
+    return PeerMessage.newBuilder()
+        .setSender(MemberRecord.newBuilder().setLogId(senderLogId))
+        .setTargetLogId(targetLogId)
+        .setOwnership(OwnershipMessage.getDefaultInstance())
+        .build();
+  }
+
+  @Test
+  void reportsTheLossOfAnAcceptedConnectionAndThenConnects() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2)));
+    receiver.events.take();
+    receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
+    sender.events.take();
+
+    sender.loop.close();
+
+    assertThat(receiver.events.take()).isEqualTo(new Failure(sender.address, false));
+    receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
+    assertThat(receiver.events.take()).isEqualTo(new Failure(sender.address, true));
+  }
+
+  @Test
+  void sendsNoBareAcknowledgementBetweenFrequentMessages() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    List<Integer> writeSizes = new CopyOnWriteArrayList<>();
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> {
+              writeSizes.add(bytes.length());
+              return bytes;
+            });
+
+    for (int index = 0; index < 8; index++) {
+      sender.sendMessages(proxyAddress, List.of(createOwnershipMessage(1, 2)));
+      receiver.events.take();
+      receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
+      sender.events.take();
+      Thread.sleep(FrameSocket.TICK_MILLIS);
+    }
+
+    // A stall of this thread may cause a few.
+    assertThat(writeSizes).filteredOn(size -> size == Integer.BYTES).hasSizeLessThan(4);
+  }
+
+  @Test
+  void releasesPortBeforeCloseReturns() throws Exception {
+    for (int count = 0; count < 20; count++) {
+      Peer peer = new Peer(bucket, null, false);
+      int port = peer.network.getPort();
+
+      peer.network.close();
+
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+    }
+  }
+
+  @Test
+  void deliversNothingFromAnotherBucket() throws Exception {
+    Peer sender = new Peer(new TreeMap<>(), null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+
+    assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
+    assertThat(receiver.events).isEmpty();
+  }
+
+  @Test
+  void sendsNothingToAServerThatDoesNotProveTheSecret() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      sender.sendMessages("127.0.0.1:" + server.getLocalPort(), List.of(createMessage(1)));
+      try (Socket socket = server.accept()) {
+        writeFrame(
+            socket,
+            HandshakeChallenge.newBuilder()
+                .setProtocolVersion(Handshake.PROTOCOL_VERSION)
+                .setPublicKey(new Peer(bucket, null, false).keys.getIdentity().publicKey)
+                .build()
+                .toByteArray());
+        readFrame(socket);
+        writeFrame(
+            socket,
+            HandshakeResult.newBuilder()
+                .setMac(ByteString.copyFrom(new byte[32]))
+                .build()
+                .toByteArray());
+
+        assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void closesAConnectionThatStartsALargeFrameBeforeAuthentication() throws Exception {
+    Peer receiver = new Peer(bucket, null, false);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.network.getPort())) {
+      readFrame(socket);
+      new DataOutputStream(socket.getOutputStream()).writeInt(257);
+      // Shorter than the handshake timeout, which would also close the connection.
+      socket.setSoTimeout(4_000);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void replacesAStalledConnectionAndKeepsAHealthyOne() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    List<NetSocket> proxiedSockets = new CopyOnWriteArrayList<>();
+    String proxyAddress = startProxy(receiver, proxiedSockets, UnaryOperator.identity());
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+    sender.sendMessages(proxyAddress, List.of(createMessage(1)));
+    receiver.events.take();
+    receiver.events.take();
+    // Lets the acknowledgements arrive, so the direct connection is older than the stall timeout.
+    assertThat(sender.events.poll(2 * FrameSocket.TICK_MILLIS, MILLISECONDS)).isNull();
+
+    proxiedSockets.get(0).handler(discarded -> {});
+    sender.sendMessages(proxyAddress, List.of(createMessage(2)));
+    assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+    sender.sendMessages(proxyAddress, List.of(createMessage(3)));
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(3));
+    assertThat(sender.events).isEmpty();
+  }
+
+  @Test
+  void deliversSmallMessagesAndDropsResendsWhileLargeFrameWaits() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    MemoryBudget.Account input = getLargeInputAccount(receiver);
+    MemoryBudget.Reservation otherFrames = input.createReservation();
+    otherFrames.resize(receiver.memory.getWorkLimitBytes());
+    PeerMessage large =
+        createMessage(20 << 20).toBuilder()
+            .mergeFrom(createOwnershipMessage(1, 2))
+            .setOwnership(
+                OwnershipMessage.newBuilder().addForwards(Forward.newBuilder().setForwardId(7)))
+            .build();
+    PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
+    sender.sendMessages(receiver.address, List.of(large, large));
+    while (input.getRefusalCount() == 0) {
+      Thread.sleep(1);
+    }
+
+    sender.sendMessages(receiver.address, List.of(ping, createOwnershipMessage(1, 2)));
+
+    assertThat(receiver.events.poll(10_000, MILLISECONDS)).isEqualTo(ping);
+    assertThat(receiver.events.take()).isEqualTo(createOwnershipMessage(1, 2));
+    otherFrames.release();
+    assertThat(receiver.events.take().equals(large)).isTrue();
+    assertThat(getDroppedCount(sender)).isEqualTo(1);
+  }
+
+  @Test
+  void sendsBulkMessageOnEstablishedConnectionIfPortRefusesNewOnes() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    PeerMessage small = createOwnershipMessage(1, 2);
+    PeerMessage bulk = createMessage(70_000).toBuilder().mergeFrom(small).build();
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    String proxyAddress;
+    Socket inbound;
+    try (ServerSocket proxy = new ServerSocket(0, 1, loopback)) {
+      proxyAddress = "127.0.0.1:" + proxy.getLocalPort();
+      sender.sendMessages(proxyAddress, List.of(small));
+      inbound = proxy.accept();
+    }
+    try (inbound;
+        Socket outbound = new Socket(loopback, receiver.network.getPort())) {
+      startCopy(inbound, outbound);
+      startCopy(outbound, inbound);
+      assertThat(receiver.events.take()).isEqualTo(small);
+
+      sender.sendMessages(proxyAddress, List.of(bulk));
+      assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+      sender.sendMessages(proxyAddress, List.of(bulk));
+
+      assertThat(receiver.events.poll(10_000, MILLISECONDS)).isEqualTo(bulk);
+    }
+  }
+
+  /** The thread ends when either socket is closed. */
+  private static void startCopy(Socket source, Socket target) {
+    new Thread(new FutureTask<>(() -> source.getInputStream().transferTo(target.getOutputStream())))
+        .start();
+  }
+
+  private static MemoryBudget.Account getLargeInputAccount(Peer peer) {
+    return peer.memory
+        .getAccount("peer_input", MemoryBudget.Priority.RECLAIM)
+        .getLargeItemAccount();
+  }
+
+  private static long getDroppedCount(Peer peer) throws Exception {
+    CompletableFuture<Long> count = new CompletableFuture<>();
+    peer.loop.execute(
+        () -> count.complete(peer.metrics.getValues().get("peer_messages_dropped_total")));
+    return count.get();
+  }
+
+  @Test
+  void rejectsFrameThatProxyReplacesAfterRelayingHandshake() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    // Eight zero bytes are an empty frame with a valid checksum.
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> bytes.length() > 300 ? Buffer.buffer(new byte[8]) : bytes);
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
+
+    assertThat(receiver.events.poll(10_000, MILLISECONDS))
+        .as("the event after a replaced frame")
+        .isNull();
+  }
+
+  @Test
+  void rejectsFrameThatProxyReplays() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> bytes.length() > 300 ? bytes.copy().appendBuffer(bytes) : bytes);
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(400));
+    assertThat(receiver.events.poll(500, MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void refusesHandshakeWhoseMacOfferProxyRemoves() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (ServerSocket proxy = new ServerSocket(0, 1, loopback)) {
+      sender.sendMessages("127.0.0.1:" + proxy.getLocalPort(), List.of(createMessage(1)));
+      try (Socket inbound = proxy.accept();
+          Socket outbound = new Socket(loopback, receiver.network.getPort())) {
+        var challenge = HandshakeChallenge.parseFrom(readFrame(outbound)).toBuilder();
+        challenge.setNonce(challenge.getNonce().substring(Handshake.FRAME_MAC_MARKER.size()));
+        writeFrame(inbound, challenge.build().toByteArray());
+        writeFrame(outbound, readFrame(inbound));
+
+        assertThat(HandshakeResult.parseFrom(readFrame(outbound)).getError()).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void closesAConnectionThatDamagesAFrame() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    // Only the message is long enough to be changed, and the change leaves it well formed.
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> bytes.length() > 1_000 ? bytes.setByte(500, (byte) 1) : bytes);
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(10_000)));
+
+    assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+    assertThat(receiver.events).isEmpty();
+  }
+
+  /** Returns the address of a proxy that passes what it receives through {@code filter}. */
+  private static String startProxy(
+      Peer receiver, List<NetSocket> proxiedSockets, UnaryOperator<Buffer> filter) {
+    NetClient client = receiver.loop.getNetworkContext().owner().createNetClient();
+    NetServer proxy = receiver.loop.getNetworkContext().owner().createNetServer();
+    proxy.connectHandler(
+        inbound -> {
+          proxiedSockets.add(inbound.pause());
+          client
+              .connect(receiver.network.getPort(), "127.0.0.1")
+              .onSuccess(
+                  outbound -> {
+                    outbound.handler(inbound::write);
+                    inbound.handler(bytes -> outbound.write(filter.apply(bytes))).resume();
+                  });
+        });
+    return "127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
+  }
+
+  @Test
+  void dropsMessagesPastTheMemoryBudget() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    sender
+        .memory
+        .getAccount("other", MemoryBudget.Priority.REQUEST)
+        .createReservation()
+        .resize(sender.memory.getWorkLimitBytes());
+    PeerMessage large = createMessage(17 << 20);
+    sender.sendMessages(receiver.address, List.of(large, large, large));
+
+    assertThat(getDroppedCount(sender)).isEqualTo(1);
+    receiver.events.take();
+    receiver.events.take();
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+    assertThat(receiver.events.take()).isEqualTo(createMessage(1));
+  }
+
+  @Test
+  void readsALargeFrameOnlyOnceItsMemoryIsReserved() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    MemoryBudget.Account input = getLargeInputAccount(receiver);
+    MemoryBudget.Reservation otherFrames = input.createReservation();
+    otherFrames.resize(receiver.memory.getWorkLimitBytes());
+    PeerMessage large = createMessage(4 << 20);
+    sender.sendMessages(receiver.address, List.of(large, large));
+    while (input.getRefusalCount() == 0) {
+      Thread.sleep(1);
+    }
+    assertThat(receiver.events).isEmpty();
+
+    otherFrames.release();
+
+    assertThat(receiver.events.take().equals(large)).isTrue();
+    assertThat(receiver.events.take().equals(large)).isTrue();
+    assertThat(input.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void verifiesTheNameAndAuthorityOfACertificate(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+    TlsSettings untrusting = TlsSettings.forReplica(files.certificate(), files.privateKey());
+    TlsSettings tls = untrusting.withTrustedCertificates(files.certificate());
+    Peer receiver = new Peer(bucket, tls, false);
+    for (TlsSettings wrong :
+        List.of(
+            tls, tls.withServerName("other.test"), untrusting.withServerName("replicas.test"))) {
+      Peer sender = new Peer(bucket, wrong, false);
+      sender.sendMessages(receiver.address, List.of(createMessage(1)));
+      assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
+    }
+    Peer sender = new Peer(bucket, tls.withServerName("replicas.test"), false);
+    sender.sendMessages(receiver.address, List.of(createMessage(1 << 20)));
+    sender.network.close();
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(1 << 20));
+  }
+
+  @Test
+  void boundsIncompleteTlsHandshakesAndStillAcceptsPeer(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+    TlsSettings tls =
+        TlsSettings.forReplica(files.certificate(), files.privateKey())
+            .withTrustedCertificates(files.certificate())
+            .withServerName("replicas.test");
+    Peer receiver = new Peer(bucket, tls, false);
+    Peer sender = new Peer(bucket, tls, false);
+    // A record of 16 KiB with the first half of a ClientHello.
+    byte[] record = Arrays.copyOf(HexFormat.of().parseHex("160301400001007fff"), 5 + (16 << 10));
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 700; index++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), receiver.network.getPort()));
+        sockets.get(index).getOutputStream().write(record);
+      }
+      // Shorter than the handshake timeout, which would also close the connection.
+      sockets.get(0).setSoTimeout(4_000);
+      assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+
+      sender.sendMessages(receiver.address, List.of(createMessage(1)));
+      assertThat(receiver.events.take()).isEqualTo(createMessage(1));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    while (receiver.memory.getReservedBytes() > 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void namesTheAddressThatItCannotListenOn() {
+    Peer peer = new Peer(bucket, null, false);
+    Peer other = new Peer(bucket, null, false);
+
+    assertThatThrownBy(
+            () ->
+                TcpNetwork.bind(
+                    other.loop, peer.address, other.keys, null, new Metrics(), other.memory))
+        .hasMessageContaining("cannot listen on " + peer.address);
+    assertThat(bucket).containsOnlyKeys(peer.keys.getIdentity().getObjectName());
+    assertThatThrownBy(() -> Transport.parseAddress("address", "localhost"))
+        .hasMessageContaining("HOST:PORT");
+    assertThat(Transport.parseAddress("address", "[::1]:7400").host()).isEqualTo("::1");
+  }
+
+  /** Uses an unknown field, so that the test does not depend on the membership messages. */
+  private static PeerMessage createMessage(int size) {
+    UnknownFieldSet.Field field =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[size]))
+            .build();
+    return PeerMessage.newBuilder()
+        .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, field).build())
+        .build();
+  }
+
+  private static void writeFrame(Socket socket, byte[] frame) throws Exception {
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(frame.length);
+    output.write(frame);
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame);
+    output.writeInt((int) checksum.getValue());
+  }
+
+  private static byte[] readFrame(Socket socket) throws Exception {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    byte[] frame = input.readNBytes(input.readInt());
+    input.skipNBytes(Integer.BYTES);
+    return frame;
+  }
+
+  private final class Peer implements Network.Listener {
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    final Metrics metrics = new Metrics();
+    final MemoryBudget memory = new MemoryBudget(320 << 20);
+    final EventLoop loop;
+    final PeerKeys keys;
+    final TcpNetwork network;
+    final String address;
+
+    Peer(NavigableMap<String, Found> objects, TlsSettings tls, boolean separateIoThreads) {
+      loop = new EventLoop(fatalErrors::add, separateIoThreads);
+      peers.add(this);
+      keys =
+          PeerKeys.publish(
+              loop,
+              new InMemoryObjectStore(objects, loop::executeUrgently, 1000),
+              ClusterRecord.getDefaultInstance());
+      network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, metrics, memory);
+      network.setListener(this);
+      address = "127.0.0.1:" + network.getPort();
+    }
+
+    void sendMessages(String target, List<PeerMessage> messages) {
+      loop.execute(() -> messages.forEach(message -> network.send(target, message)));
+    }
+
+    @Override
+    public void onMessage(PeerMessage message) {
+      events.add(message);
+    }
+
+    @Override
+    public void onConnectionFailure(String target, boolean refused) {
+      events.add(new Failure(target, refused));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the payload is readable")
+  void encryptsPayloadWithoutCertificate() throws Exception {
+    Peer sender = new Peer(bucket, null, false);
+    Peer receiver = new Peer(bucket, null, false);
+    List<String> proxiedHex = new CopyOnWriteArrayList<>();
+    String proxyAddress =
+        startProxy(
+            receiver,
+            new CopyOnWriteArrayList<>(),
+            bytes -> {
+              proxiedHex.add(HexFormat.of().formatHex(bytes.getBytes()));
+              return bytes;
+            });
+
+    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
+
+    assertThat(receiver.events.take()).isEqualTo(createMessage(400));
+    assertThat(
+            String.join("", proxiedHex)
+                .indexOf(HexFormat.of().formatHex(createMessage(400).toByteArray())))
+        .withFailMessage("the payload is readable")
+        .isNegative();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the message of a peer with TLS")
+  void connectsPeersWhileTlsIsTurnedOn(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+    Peer sender =
+        new Peer(bucket, TlsSettings.forReplica(files.certificate(), files.privateKey()), false);
+    Peer receiver = new Peer(bucket, null, false);
+
+    sender.sendMessages(receiver.address, List.of(createMessage(1)));
+
+    assertThat(receiver.events.poll(1_000, MILLISECONDS))
+        .as("the message of a peer with TLS")
+        .isEqualTo(createMessage(1));
+  }
+}

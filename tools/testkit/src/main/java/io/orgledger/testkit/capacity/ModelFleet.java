@@ -1,0 +1,96 @@
+package io.orgledger.testkit.capacity;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.embedded.EngineFactory;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.ledger.Ledger;
+import io.orgledger.testkit.bench.KeyHistory;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Simulated replicas that run the ledger, without the checkers that would slow a long run. */
+final class ModelFleet {
+  /** Creates the given number of meters, each with 30 days of unbilled usage. */
+  static final Command<Long, Empty> PRELOAD =
+      Command.of(
+          "model.preload",
+          1,
+          Codec.LONG,
+          Codec.EMPTY,
+          (transaction, meterCount) -> {
+            new KeyHistory(0, meterCount.intValue(), 30)
+                .writeUsage(transaction, new SplittableRandom(1), transaction.getTime());
+            return Empty.INSTANCE;
+          });
+
+  private final List<Node> nodes = new ArrayList<>();
+
+  record Node(String name, SimulatedProcess process, Engine engine, Metrics metrics) {}
+
+  ModelFleet(SimulatedWorld world, int replicaCount, EngineSettings settings) {
+    for (int index = 0; index < replicaCount; index++) {
+      nodes.add(startNode(world.startProcess("replica-" + index), settings));
+    }
+    world.waitUntil(
+        () ->
+            nodes.stream().allMatch(n -> n.engine.getView().getCandidates().size() == replicaCount),
+        Duration.ofMinutes(1));
+  }
+
+  private static Node startNode(SimulatedProcess process, EngineSettings settings) {
+    String name = process.getAddress();
+    Metrics metrics = new Metrics();
+    var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
+    Engine engine =
+        factory.createEngine(
+            factory.createMembership(MembershipSettings.of(name, name)),
+            Application.newBuilder().addAll(Ledger.newApplication()).addCommand(PRELOAD).build(),
+            () -> process::execute,
+            ExecutionSettings.DEFAULT,
+            settings,
+            new MemoryBudget(settings.memoryBytes()));
+    process.execute(() -> engine.start(new FailOnErrorListener()));
+    return new Node(name, process, engine, metrics);
+  }
+
+  /** Returns the running replicas. */
+  List<Node> getNodes() {
+    return nodes;
+  }
+
+  void killLastNode() {
+    nodes.remove(nodes.size() - 1).process.crash();
+  }
+
+  long sumMetric(String series) {
+    return nodes.stream().mapToLong(n -> n.metrics.getValues().getOrDefault(series, 0L)).sum();
+  }
+
+  private static final class FailOnErrorListener implements Engine.Listener {
+    @Override
+    public void onReady() {}
+
+    @Override
+    public void onFatalError(String reason) {
+      throw new IllegalStateException(reason);
+    }
+
+    @Override
+    public void onKeyAcquired(String key, long round) {}
+
+    @Override
+    public void onKeyLost(String key, long round) {}
+  }
+}

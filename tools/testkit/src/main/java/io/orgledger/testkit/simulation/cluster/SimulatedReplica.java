@@ -1,0 +1,242 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import io.orgledger.api.Application;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.embedded.EngineFactory;
+import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.execution.InvocationInterceptor;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.tcp.ClientAccess;
+import io.orgledger.internal.tcp.ClientSession;
+import io.orgledger.testkit.audit.Violation;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One process that runs the production engine, membership, state and application runner. */
+public final class SimulatedReplica {
+  private static final ClientAccess CLIENT_ACCESS =
+      new ClientAccess(null, null, request -> ClientAccess.Level.API);
+
+  private final SimulatedWorld world;
+  private final String name;
+  private final SimulatedProcess process;
+  private final Metrics metrics = new Metrics();
+  private final FalsifiedMembership membership;
+  private final LogEngine engine;
+  private final MemoryBudget memory;
+  private final Map<String, Long> heldRounds = new HashMap<>();
+  private final List<Call> calls = new ArrayList<>();
+  private Consumer<String> acquisitionListener = key -> {};
+  private int peakKeyCount;
+  private boolean draining;
+  private boolean fatalErrorAllowed;
+
+  public SimulatedReplica(
+      SimulatedWorld world,
+      String name,
+      SimulatedProcess process,
+      ClusterSettings settings,
+      Application application) {
+    this(world, name, process, settings, interceptor -> application);
+  }
+
+  SimulatedReplica(
+      SimulatedWorld world,
+      String name,
+      SimulatedProcess process,
+      ClusterSettings settings,
+      Function<InvocationInterceptor, Application> applicationFactory) {
+    this.world = world;
+    this.name = name;
+    this.process = process;
+    memory = new MemoryBudget(settings.engine().memoryBytes());
+    var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
+    membership =
+        new FalsifiedMembership(
+            factory.createMembership(
+                settings.createMembershipSettings(name, process.getAddress())));
+    engine =
+        factory.createEngine(
+            membership,
+            applicationFactory.apply(factory.getInterceptor()),
+            () -> process::execute,
+            ExecutionSettings.DEFAULT,
+            settings.engine(),
+            memory);
+    process.execute(
+        () -> factory.getInterceptor().quarantine().start(/* processId= */ 1, () -> {}));
+    process.execute(() -> engine.start(new Listener()));
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public String getAddress() {
+    return process.getAddress();
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public MemoryBudget getMemoryBudget() {
+    return memory;
+  }
+
+  public LogEngine getEngine() {
+    return engine;
+  }
+
+  /** Returns the replica's latest log, or 0 before the first. */
+  public long getLogId() {
+    return membership.getLogId();
+  }
+
+  /** Returns the sum of the metric series whose names start with {@code prefix}. */
+  public long getMetric(String prefix) {
+    return metrics.getValues().subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  public boolean isReady() {
+    return process.isAlive() && engine.isReady();
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Returns whether the replica's ownership listener believes that it holds {@code key}. */
+  public boolean holdsKey(String key) {
+    return process.isAlive() && heldRounds.containsKey(key);
+  }
+
+  public int getHeldKeyCount() {
+    return heldRounds.size();
+  }
+
+  /** Returns the most keys that the replica has held at once. */
+  public int getPeakKeyCount() {
+    return peakKeyCount;
+  }
+
+  /** Passes each key that the replica acquires from now on to {@code listener}. */
+  public void setAcquisitionListener(Consumer<String> listener) {
+    acquisitionListener = listener;
+  }
+
+  public void setViewFilter(ViewFilter filter) {
+    process.execute(() -> membership.setFilter(filter));
+  }
+
+  /** Makes the replica seal its own log and rejoin, as an unhealthy one does. */
+  public void abandonLog() {
+    process.execute(() -> membership.abandonLog("the simulation asks for it"));
+  }
+
+  /** Like SIGTERM: the replica drains for up to {@code timeout}, and its process exits. */
+  public void drain(Duration timeout) {
+    world.traceEvent(() -> getAddress() + " drains");
+    draining = true;
+    // The exit follows the tasks that send the last responses to Java clients.
+    process.execute(
+        () ->
+            engine.drain(
+                timeout.toNanos(),
+                () -> process.execute(() -> world.schedule(0, this::exitProcess))));
+  }
+
+  /** Makes a fatal error end the process, where it would otherwise fail the run. */
+  public void allowFatalError() {
+    fatalErrorAllowed = true;
+  }
+
+  public boolean isFatalErrorAllowed() {
+    return fatalErrorAllowed;
+  }
+
+  /** Checks that no request that this replica has received is still without a response. */
+  public void checkCallsAnswered() {
+    for (Call call : calls) {
+      Violation.check(call.isDone(), "%s never answered %s", getAddress(), call);
+    }
+  }
+
+  void submit(Request request, Duration timeout, Call call) {
+    process.execute(
+        () -> {
+          calls.add(call);
+          process.chargeCpu(process.getCosts().requestNanos());
+          engine.submit(request, timeout.toNanos(), call::complete);
+        });
+  }
+
+  private void acceptClients() {
+    if (process.isAlive()) {
+      world
+          .getClientPorts()
+          .openPort(
+              process,
+              channel ->
+                  new ClientSession(
+                      process, engine, CLIENT_ACCESS, ClientAccess.Level.API, channel));
+    }
+  }
+
+  private void exitProcess() {
+    checkCallsAnswered();
+    process.crash();
+  }
+
+  private final class Listener implements Engine.Listener {
+    @Override
+    public void onReady() {
+      world.traceEvent(() -> "%s is ready with log %016x".formatted(getAddress(), getLogId()));
+      world.schedule(0, SimulatedReplica.this::acceptClients);
+    }
+
+    @Override
+    public void onFatalError(String reason) {
+      Violation.check(fatalErrorAllowed, "%s stopped: %s", getAddress(), reason);
+      exitProcess();
+    }
+
+    @Override
+    public void onKeyAcquired(String key, long round) {
+      world.traceEvent(() -> getAddress() + " acquired " + key + " at round " + round);
+      acquisitionListener.accept(key);
+      Long previous = heldRounds.put(key, round);
+      peakKeyCount = Math.max(peakKeyCount, heldRounds.size());
+      Violation.check(
+          previous == null,
+          "%s acquired key=%s at round %d without losing round %s",
+          getAddress(),
+          key,
+          round,
+          previous);
+    }
+
+    @Override
+    public void onKeyLost(String key, long round) {
+      world.traceEvent(() -> getAddress() + " lost " + key + " at round " + round);
+      Violation.check(
+          heldRounds.remove(key, round),
+          "%s lost key=%s at round %d, which it had not acquired",
+          getAddress(),
+          key,
+          round);
+    }
+  }
+}
