@@ -60,7 +60,8 @@ final class ReplicaCommand implements Callable<Integer> {
   int drainTimeoutSeconds;
 
   // The long warm-up is off by default because it misses the start-up target of 6 s on a slow core.
-  // Turn it on for replicas that join with little CPU to spare (journal/warm-up.md).
+  // Turn it on for replicas that join with little CPU to spare
+  // (journal/decisions/operations/warm-up.md).
   @Option(
       names = "--warm-up",
       description =

@@ -230,9 +230,9 @@ public final class ReplicaBuilder {
   /**
    * Sets whether this replica saves writes through a commit stream that a group of replicas shares.
    * In a fleet that costs a fraction of the store requests, and lowers the p99 of writes
-   * (journal/commit-stream.md). It is off by default until an independent check of the guarantees
-   * has passed with faults aimed at stream writers. Turn it on for four or more replicas whose bill
-   * is mostly root puts. Replicas with different values can share a bucket.
+   * (journal/decisions/commit/commit-stream.md). It is off by default until an independent check of
+   * the guarantees has passed with faults aimed at stream writers. Turn it on for four or more
+   * replicas whose bill is mostly root puts. Replicas with different values can share a bucket.
    */
   public ReplicaBuilder setCommitStreamEnabled(boolean commitStreamEnabled) {
     this.commitStreamEnabled = commitStreamEnabled;

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM link and compile the write, forwarding, commit and handoff paths before a replica
  * joins. Two temporary replicas serve writes on an in-memory store on loopback, and then one hands
- * its keys to the other. It never touches the real bucket. journal/warm-up.md has the measurements.
+ * its keys to the other. It never touches the real bucket. journal/decisions/operations/warm-up.md
+ * has the measurements.
  */
 public final class WarmUp implements AutoCloseable {
   static final String HOST = "127.0.0.1";

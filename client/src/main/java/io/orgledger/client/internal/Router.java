@@ -302,7 +302,7 @@ final class Router {
 
   /**
    * Attempts that bypass a slow owner pass through the few members that follow it by name: if all
-   * replicas forwarded to it and probed it, it would never recover (journal/scale.md).
+   * replicas forwarded to it and probed it, it would never recover (journal/measurements/scale.md).
    */
   private @Nullable Member selectAlternative(Call call) {
     Member owner = view.findTarget(call.keyHash);

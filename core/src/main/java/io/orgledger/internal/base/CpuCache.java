@@ -5,7 +5,7 @@ package io.orgledger.internal.base;
  * A state is a chain of objects, so the cache misses of one key are serial, but in a short loop
  * over many keys the CPU overlaps them. Each loop reaches one object deeper than the one before,
  * since the CPU looks only a few hundred instructions ahead. Java has no prefetch instruction, so
- * these loops use ordinary loads. See journal/throughput.md.
+ * these loops use ordinary loads. See journal/measurements/throughput.md.
  */
 public final class CpuCache {
   /** Enough keys to overlap their misses, and few enough to stay in the L2 cache. */

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The heap that one replica may use for everything that grows with input or state. Work in progress
  * reserves its bytes in an {@link Account} before it allocates them, and may use five eighths of
  * the budget, or what the {@link #setResidentBytes resident bytes} leave. Key states and cached
- * pages use the rest. Thread-safe, and deterministic on one thread. journal/memory-budget.md has
- * the alternatives.
+ * pages use the rest. Thread-safe, and deterministic on one thread.
+ * journal/decisions/state/memory-budget.md has the alternatives.
  *
  * <p>A reservation is granted if it leaves enough free. It must leave more the larger it is, so
  * that large items cannot crowd out small ones, and the more its account already holds, so that no

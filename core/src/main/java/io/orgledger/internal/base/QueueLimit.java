@@ -6,7 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * The admission rule of every queue that requests wait in. A burst is admitted. Once the queueing
  * delay has lasted, the queue is limited to what it serves within its maximum delay (Little's law).
  * Requests of a key that has a third of the pending ones are refused first, and do not count
- * against the others. Not thread-safe. journal/admission-control.md has the alternatives.
+ * against the others. Not thread-safe. journal/decisions/http/admission-control.md has the
+ * alternatives.
  */
 public final class QueueLimit {
   private static final int MIN_HEAVY_KEY_REQUEST_COUNT = 64;

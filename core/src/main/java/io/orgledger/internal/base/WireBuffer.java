@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /**
  * A growable buffer that writes the protobuf wire format in one pass. Log records use it, because
- * generated messages allocate about 20 objects for each one. See journal/throughput.md.
+ * generated messages allocate about 20 objects for each one. See
+ * journal/measurements/throughput.md.
  */
 public final class WireBuffer {
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The time of commands, timers and outbox attempts. It is the wall clock while the store's agrees.
  * Otherwise it is the store's, unless only that one has stepped against the monotonic clock. See
- * journal/bug-wrong-holder-clock.md.
+ * journal/bugs/fixed/time/wrong-holder-clock.md.
  */
 public final class ExecutionClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionClock.class);
@@ -167,7 +167,8 @@ public final class ExecutionClock {
 
   /**
    * Returns whether {@code nowMillis}, the latest reading, is too far ahead of a wall clock that
-   * may be right for a command or an outbox attempt. See journal/bug-brief-clock-jump-runs-jobs.md.
+   * may be right for a command or an outbox attempt. See
+   * journal/bugs/open/brief-clock-jump-runs-jobs.md.
    */
   boolean exceedsClockSkew(long nowMillis) {
     return getTimerLimitMillis() < nowMillis - MAX_UNCERTAINTY_MILLIS;

@@ -21,7 +21,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a peer would serve this replica's keys better (journal/health.md).
+ * Decides whether a peer would serve this replica's keys better
+ * (journal/decisions/membership/health.md).
  *
  * <p>A replica with {@link LocalHealthSignals} runs trials. In each it probes a shard, and asks its
  * peers to do the same at the same time. The first peer that succeeds is the <i>reference</i>. The

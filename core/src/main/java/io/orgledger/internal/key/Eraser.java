@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Drives the erasures of the held keys to completion, whether or not the keys get further writes. A
  * pending erasure is part of the key's saved state, so the next holder continues it. See
- * journal/erasure.md.
+ * journal/decisions/commit/erasure.md.
  */
 final class Eraser {
   private static final Logger LOGGER = LoggerFactory.getLogger(Eraser.class);

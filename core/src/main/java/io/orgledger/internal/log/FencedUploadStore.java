@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Connects uploads to the replica's current log. Besides the confirmation of safety rule 20, it
  * sends each put of a run, page or segment only while that log was recently seen open. That
  * protects erasures on a store that accepts {@code If-Match} for an absent object. See
- * journal/erasure.md.
+ * journal/decisions/commit/erasure.md.
  */
 public final class FencedUploadStore extends ForwardingObjectStore
     implements Uploader.LogConfirmation {

@@ -6,7 +6,8 @@ import io.orgledger.internal.stream.StreamSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Intervals and sizes of the commit path; journal/commit-path.md has their measurements.
+ * Intervals and sizes of the commit path; journal/decisions/commit/commit-path.md has their
+ * measurements.
  *
  * @param commitIntervalNanos least time between the starts of two root puts at moderate load
  * @param hedgeFraction share of root puts that are slow enough to be sent twice; 0 for none

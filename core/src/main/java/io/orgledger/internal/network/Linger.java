@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * The time for which messages to a saturated replica wait to share a packet. The more members the
  * traffic is spread over, the fewer messages each link has, and the longer they must wait
- * (journal/crash-takeover.md).
+ * (journal/decisions/ownership/crash-takeover.md).
  */
 public final class Linger {
   private static final long NANOS_PER_MEMBER = MILLISECONDS.toNanos(3);

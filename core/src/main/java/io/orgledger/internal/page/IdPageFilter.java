@@ -14,7 +14,7 @@ import java.util.List;
  *
  * <p>The page's key range is divided into as many buckets as it has ids. Bucket sizes are coded in
  * unary (2 bits per id), and each id adds a 16-bit fingerprint, so an absent id matches with
- * probability 1 in 65,536. See journal/request-id-index.md.
+ * probability 1 in 65,536. See journal/decisions/state/request-id-index.md.
  */
 public final class IdPageFilter implements Page {
   private static final int BUCKETS_PER_SAMPLE = 64;

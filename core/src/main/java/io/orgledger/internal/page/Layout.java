@@ -76,7 +76,7 @@ public record Layout(
 
   /**
    * Returns the times by which these ids may expire. A provisional time counts only as far as this
-   * layout shows that it has passed. See journal/bug-clock-jump-at-first-upgraded-start.md.
+   * layout shows that it has passed. See journal/bugs/open/clock-jump-at-first-upgraded-start.md.
    */
   public TimeBounds getConfirmedTime(TimeBounds now) {
     return new TimeBounds(

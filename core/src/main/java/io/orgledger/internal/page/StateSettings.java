@@ -32,7 +32,7 @@ public record StateSettings(
   /** A request id's record has 47 bits for the version. */
   public static final long MAX_VERSION = (1L << 47) - 1;
 
-  /** For a heap of 512 MB; journal/paged-state.md has the measurements. */
+  /** For a heap of 512 MB; journal/decisions/state/paged-state.md has the measurements. */
   public static final StateSettings DEFAULT =
       new StateSettings(170L << 20, 16 << 10, 64 << 10, 256, 64 << 10, 256L << 20, 16);
 

@@ -41,7 +41,7 @@ public final class PeerLinks {
 
   /**
    * More probed links than this indicate overload, which pinging them all through relays would
-   * sustain across the fleet (journal/scale.md). They are then probed a few at a time.
+   * sustain across the fleet (journal/measurements/scale.md). They are then probed a few at a time.
    */
   private static final int MAX_FULL_RATE_PROBES = 16;
 

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the ids that were saved again after the window in which lookups ignore the timestamp. It
  * probes the filters of the older runs with the ids of each new run, one range of sort keys at a
- * time. It runs within a checkpoint, which saves its progress. See journal/id-collisions.md.
+ * time. It runs within a checkpoint, which saves its progress. See
+ * journal/decisions/state/id-collisions.md.
  */
 public final class CollisionFinder {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollisionFinder.class);

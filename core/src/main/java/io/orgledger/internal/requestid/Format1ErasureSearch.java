@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the erasures of format 1 in one key. They have no mark, and kept the stored results. What
  * remains of each is its request id, which has its version and the hash of the erase command. Where
  * that id has been dropped, the earlier ids without a timestamp have expired, so the search also
- * finds the runs that keep the results of such ids. See journal/bug-format1-erasure.md.
+ * finds the runs that keep the results of such ids. See
+ * journal/bugs/fixed/operations/format1-erasure.md.
  */
 public final class Format1ErasureSearch {
   /** The request hash of {@code org.erase} in format 1. That command has no input. */

@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 
 /**
  * Removes the results that precede an unrecorded erasure from one key of a format 1 export. See
- * journal/bug-format1-export-restores-erased-answer.md.
+ * journal/bugs/fixed/operations/format1-export-restores-erased-answer.md.
  */
 public final class Format1ResultFilter {
   /** Format 1 flushed over 8 KiB of ids at once, so no run had only an erase request. */

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /**
  * Plans the rewrite of old runs whose timestamp ranges overlap into runs with disjoint ranges. A
- * lookup reads each old run that covers its timestamp. See journal/late-events.md.
+ * lookup reads each old run that covers its timestamp. See journal/decisions/ledger/late-events.md.
  */
 public final class TimestampPartitions {
   /** The most old runs that may cover one timestamp, and the number that one rewrite replaces. */

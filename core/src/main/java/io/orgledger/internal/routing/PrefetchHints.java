@@ -12,8 +12,8 @@ import java.util.Set;
 final class PrefetchHints {
   /**
    * More pending calls indicate overload, where most suspicions are false and their reads halve the
-   * goodput (journal/throughput.md). Below the backlog that the HTTP server of a 512 MB heap
-   * admits.
+   * goodput (journal/measurements/throughput.md). Below the backlog that the HTTP server of a 512
+   * MB heap admits.
    */
   private static final int MAX_PENDING_CALL_COUNT = 3000;
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * The policy of the commit stream; journal/commit-stream.md has its measurements.
+ * The policy of the commit stream; journal/decisions/commit/commit-stream.md has its measurements.
  *
  * @param zone a log attaches only to a stream writer with an equal zone
  * @param putIntervalNanos time between the puts of two segments

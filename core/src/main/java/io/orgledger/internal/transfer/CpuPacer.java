@@ -7,7 +7,7 @@ import io.orgledger.internal.base.Scheduler;
 
 /**
  * A token bucket of key moves, whose rate follows the CPU that is free. A target of 60% halves the
- * time of a join, but raises the handoff p99 (journal/deploy-latency.md).
+ * time of a join, but raises the handoff p99 (journal/decisions/ownership/deploy-latency.md).
  */
 final class CpuPacer {
   static final long TICK_NANOS = MILLISECONDS.toNanos(10);

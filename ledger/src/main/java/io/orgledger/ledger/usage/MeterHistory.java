@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /**
  * One meter's unbilled usage that is older than the slots of its {@link MeterEntry}, within one
- * transaction. journal/ledger-usage-layout.md compares the alternatives.
+ * transaction. journal/decisions/ledger/ledger-usage-layout.md compares the alternatives.
  *
  * <ul>
  *   <li>The block entry has the slots of the <em>open block</em>: the six hours that contain the

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A client cannot tell whether a request on a reset connection was applied, and proxies do not
  * resend such a POST. So a connection ends with an answer that says so, and a new one is either
- * refused or served (journal/graceful-stop.md).
+ * refused or served (journal/decisions/ownership/graceful-stop.md).
  */
 public final class HttpListener {
   private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);

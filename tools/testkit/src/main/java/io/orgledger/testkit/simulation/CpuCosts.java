@@ -23,7 +23,10 @@ public record CpuCosts(
 
   static final CpuCosts NONE = new CpuCosts(0, 0, 0, 0, 0, 0, 0);
 
-  /** One core of the virtual machines of the reference scale; see journal/simulated-cpu.md. */
+  /**
+   * One core of the virtual machines of the reference scale; see
+   * journal/decisions/testing/simulated-cpu.md.
+   */
   public static final CpuCosts REFERENCE =
       new CpuCosts(200_000, 10_000, 180_000, 1_500_000, 150_000, 25_000, 1_000_000);
 }

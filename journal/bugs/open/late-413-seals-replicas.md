@@ -1,0 +1,21 @@
+# Each retry of a write that a proxy refused sealed a replica
+
+Found by the faults tester, a model. A proxy answered 413 only after the body, so the start did not notice its limit. A write of 2.2 MB never got a
+final answer.
+
+**Cause.** A refused commit ends the log, since the state before the write no longer exists. The limit that follows belongs to one replica, and the
+key moves to the next.
+
+**Fix.** A write that exceeds 512 KiB and every size probed so far is aborted like a page miss, and runs again after the put of a temporary object of its size.
+If that gets 413, the write is rejected and its id stays unused. Uploading the required 64 MiB at each start was rejected as too slow.
+
+**Failed attempt.** Probing by the size of the input missed timers, small inputs that write much, and the names of deleted entries.
+
+**Still open.** Concurrent writes share a run, and those of one key share a record, which cannot be split since the states between them no longer exist. A limit that is
+lowered after a probe also ends one log. Not built: probing by the sum of all unspilled writes, and delaying a write while that sum exceeds the limit. On a store without
+a limit, every new peak of that sum would then stall all writes, small ones too, for an upload of its size. Merges of runs would still be refused.
+
+**Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](../fixed/store/size-probe-rejects-fitting-write.md)
+follows a refusal. On a very slow store, the probe adds to [the round trips of the placeholder](../../decisions/commit/late-put-after-erasure.md#cost), and that first write can time out.
+
+**Test.** `SizeLimitTest`.

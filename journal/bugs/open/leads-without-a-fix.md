@@ -1,0 +1,32 @@
+# Leads that led to no change
+
+A developer, a model, tried these on real processes with 512 MB heaps. The replicas, the emulator and the load shared three cores. A run that passes does not exclude a rare failure.
+
+| Lead | Run | Result |
+| --- | --- | --- |
+| [A survivor exited during large writes](../../decisions/state/memory-budget.md) | 16 writers of 300 KB to 8 MB on three replicas; six kills | Not reproduced: 1,619 writes of 3.8 GB, no exit, exact counters |
+| [Jobs had not run after a month end with a kill](../../decisions/time/timer-backlog.md) | 6,000 jobs over 20 meters, due at once; one of three replicas killed | Not reproduced: all ran within 12.9 s, with exact totals. With 15,000 keys, the load timed out while it scheduled the jobs |
+| [Healthy replicas were sealed in a month end](../../decisions/testing/chaos-checker.md) | `chaos --month-end` with 3,000 and with 16,000 keys per replica | Not reproduced: no seal had the reason `suspected`. The first passed `check`. The second was stopped during its final reads, and one of its drains timed out |
+| Rare seeds left webhooks undelivered, or [missed the job deadline](../../decisions/commit/commit-stream.md) | 3,000 simulator seeds from 44100000, and 1,500 from 44200000 | None failed, which is too few to exclude 1 in 10,000 |
+
+## One hot key collapsed a replica
+
+[That run](../../measurements/throughput.md) was overloaded. One replica saved 50,000 writes a second to one key, with 1% duplicates and no failure. On one core, a cold replica that was offered 70,000
+saved about 21,000 a second, but the load generator saw only 8,200 acknowledgements a second, and almost none in some 5 s periods. Other keys' writes took as long as the hot key's.
+
+Duplicates are not the cause: without them it saw 11,800. The generator retries every refusal, on up to 16,384 connections, and the replica refused connections and buffers for lack of memory.
+In a further pair of runs, a separate client wrote to another key:
+
+| Connections of the load | Its writes a second | The separate client's slowest write |
+| ---: | --- | --- |
+| 16,384 | 17,000 to 43,000 | 3.0 s |
+| 500 | 35,000 to 46,000 | 0.4 s |
+
+All of that client's writes were saved, and its latency was normal 2 s after the load stopped. No replica exited, and no verified total was wrong. The delay was [fixed later](../fixed/http/flood-queues-in-kernel.md).
+
+## By reading
+
+**A closed log's queued upload is sent after a rejoin.** It can be, since a queue does not know its requests' lifetimes. The store cannot tell it from a put that a pause or the network delays,
+which [rule 20](../../decisions/commit/late-put-after-erasure.md) covers (`ErasureScenarioTest.rejectsPutOfPausedHolderAfterCompletion`).
+
+**Only an erasure or the retirement deletes a trimmed log's earlier runs.** That costs storage, and breaks no promise. An erasure deletes them before it completes (`trim.pml`), and `fsck` lists them as `unreferenced`.
