@@ -3,6 +3,7 @@ package io.orgledger.api;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.store.FeatureLevel;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
 
@@ -14,6 +15,9 @@ import java.util.function.Function;
  * @param isNew whether the location had no cluster before the call
  */
 public record Cluster(String id, boolean isNew) {
+  /** The highest feature level that this release supports, which new clusters get. */
+  public static final int LATEST_FEATURE_LEVEL = FeatureLevel.LATEST.getNumber();
+
   /**
    * Creates a cluster in {@code location}, or returns the one that is there without changing it.
    *
@@ -22,7 +26,16 @@ public record Cluster(String id, boolean isNew) {
    * at every start would remove that protection.
    */
   public static Cluster initialize(StoreLocation location) {
-    return runOperation(loop -> Bucket.initialize(loop, location, new Metrics()));
+    return initialize(location, LATEST_FEATURE_LEVEL);
+  }
+
+  /**
+   * Like {@link #initialize(StoreLocation)}, but a new cluster gets {@code featureLevel}, so that
+   * replicas of an earlier release can join it.
+   */
+  public static Cluster initialize(StoreLocation location, int featureLevel) {
+    FeatureLevel level = FeatureLevel.of(featureLevel);
+    return runOperation(loop -> Bucket.initialize(loop, location, level));
   }
 
   /**

@@ -7,6 +7,7 @@ import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.embedded.ClockAdvancer;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.InMemoryEnvironment;
+import io.orgledger.internal.store.FeatureLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,14 @@ public final class InMemoryCluster implements AutoCloseable {
 
   private synchronized ClockAdvancer createClockAdvancer() {
     return new ClockAdvancer(environment, storeWorkers, replicas);
+  }
+
+  /**
+   * Makes all replicas and store access see {@code level} from now on; initially it is the latest.
+   * A lower level than before imitates a holder that has not yet learned of a rise.
+   */
+  public void setFeatureLevel(int level) {
+    environment.setFeatureLevel(FeatureLevel.of(level));
   }
 
   /** Returns a reader of the bucket, which is closed with the cluster. */

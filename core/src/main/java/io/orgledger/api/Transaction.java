@@ -98,6 +98,16 @@ public interface Transaction extends StateView {
   boolean isRestored();
 
   /**
+   * Returns the cluster's feature level: 2 while replicas of release 0.2.0 may be members, and 3
+   * once they are fenced. It is constant within a transaction. A later transaction on the key can
+   * see a lower one, at a holder that has not yet learned of the rise.
+   */
+  default int getFeatureLevel() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return Cluster.LATEST_FEATURE_LEVEL;
+  }
+
+  /**
    * Adds an outbox entry. Once this write is saved, {@code message} is delivered to the outbox's
    * handler at least once.
    *

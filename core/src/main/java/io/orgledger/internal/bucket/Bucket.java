@@ -8,6 +8,8 @@ import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.s3.S3ObjectStore;
 import io.orgledger.internal.s3.S3Signer;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -44,6 +46,15 @@ public final class Bucket {
   }
 
   private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, Access access) {
+    this(loop, location, metrics, access, FeatureLevel.LATEST);
+  }
+
+  private Bucket(
+      EventLoop loop,
+      StoreLocation location,
+      Metrics metrics,
+      Access access,
+      FeatureLevel initialLevel) {
     this.location = location;
     signer = new S3Signer(loop.getStoreContext(), location);
     List<S3ObjectStore> stores = new ArrayList<>();
@@ -52,10 +63,9 @@ public final class Bucket {
       stores.add(shardStore);
       shards.add(new BlockingShard(shardStore, shard.toString()));
     }
-    store = stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores));
 
     // A mistyped location is refused before anything is written to it.
-    ClusterLayout layout = new ClusterLayout(shards);
+    ClusterLayout layout = new ClusterLayout(shards, initialLevel);
     StoredRecord existing = layout.findLayout();
     String expectedId = location.getClusterId();
     if (existing == null && (access != Access.CREATE || expectedId != null)) {
@@ -77,6 +87,10 @@ public final class Bucket {
     }
     isNew = existing == null;
     stored = existing == null ? layout.createLayout() : existing;
+    store =
+        new FeatureLevelStore(
+            stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
+            FeatureLevelStore.getLevel(stored.record()));
   }
 
   /**
@@ -90,12 +104,12 @@ public final class Bucket {
 
   /** Like {@link #open}, but creates a missing cluster in any store. */
   public static Bucket openOrCreate(EventLoop loop, StoreLocation location, Metrics metrics) {
-    return initialize(loop, location, metrics).upgradeFormat(loop);
+    return new Bucket(loop, location, metrics, Access.CREATE).upgradeFormat(loop);
   }
 
-  /** Creates a missing cluster, and leaves an existing one in its format. */
-  public static Bucket initialize(EventLoop loop, StoreLocation location, Metrics metrics) {
-    return new Bucket(loop, location, metrics, Access.CREATE);
+  /** Creates a missing cluster at {@code level}, and leaves an existing one as it is. */
+  public static Bucket initialize(EventLoop loop, StoreLocation location, FeatureLevel level) {
+    return new Bucket(loop, location, new Metrics(), Access.CREATE, level);
   }
 
   /** Opens an existing cluster of any format with GET requests only. */

@@ -3,6 +3,7 @@ package io.orgledger.internal.bucket;
 import io.orgledger.internal.bucket.BlockingShard.StoredRecord;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.FeatureLevel;
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterLayout {
   private final List<BlockingShard> shards;
+  private final FeatureLevel initialLevel;
   private final SecureRandom random = new SecureRandom();
 
-  ClusterLayout(List<BlockingShard> shards) {
+  /** Creates the layout of {@code shards}; a new cluster gets {@code initialLevel}. */
+  ClusterLayout(List<BlockingShard> shards, FeatureLevel initialLevel) {
     this.shards = shards;
+    this.initialLevel = initialLevel;
   }
 
   /** Returns the first shard's record, or null if no creation has finished. Writes nothing. */
@@ -64,7 +68,11 @@ final class ClusterLayout {
         return first;
       }
     }
-    return shards.get(0).swapRecord(newRecord(random.nextLong(), 0).build(), null);
+    return shards
+        .get(0)
+        .swapRecord(
+            newRecord(random.nextLong(), 0).setFeatureLevel(initialLevel.getNumber()).build(),
+            null);
   }
 
   private StoredRecord verifyLaterShards(StoredRecord first) {

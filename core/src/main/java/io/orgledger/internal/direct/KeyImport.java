@@ -121,7 +121,14 @@ final class KeyImport {
     Supplier<ImportedState.Content> runFunction =
         () -> {
           long nowMillis = operation.scheduler.getWallMillis();
-          var transaction = new ImportedState(key, emptyState, nowMillis, requests, oldRequests);
+          var transaction =
+              new ImportedState(
+                  key,
+                  emptyState,
+                  nowMillis,
+                  operation.session.client.getFeatureLevel(),
+                  requests,
+                  oldRequests);
           try {
             function.accept(transaction);
           } finally {

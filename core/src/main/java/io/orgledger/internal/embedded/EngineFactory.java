@@ -71,7 +71,7 @@ public final class EngineFactory {
             handlerExecutors,
             clock,
             memory,
-            execution);
+            execution.withFeatureLevel(store::getFeatureLevel));
     var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
     engine.getClusterClock().setCommandClock(clock::getMillis);

@@ -7,6 +7,8 @@ import io.orgledger.internal.base.Scheduler.Cancellable;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -31,8 +33,20 @@ public final class InMemoryEnvironment implements Environment {
   private final AtomicInteger lastPort = new AtomicInteger();
   private final AtomicLong clockOffsetMillis = new AtomicLong();
 
+  private volatile FeatureLevel featureLevel = FeatureLevel.LATEST;
+
   public ObjectStore openStore(EventLoop loop) {
-    return new InMemoryObjectStore(objects, loop, LIST_PAGE_SIZE, this::getWallMillis);
+    return new ForwardingObjectStore(
+        new InMemoryObjectStore(objects, loop, LIST_PAGE_SIZE, this::getWallMillis)) {
+      @Override
+      public FeatureLevel getFeatureLevel() {
+        return featureLevel;
+      }
+    };
+  }
+
+  public void setFeatureLevel(FeatureLevel level) {
+    featureLevel = level;
   }
 
   long getWallMillis() {

@@ -80,7 +80,7 @@ public final class ApplicationRunner implements OperationRunner {
     requests =
         new RequestRunner(
             clock,
-            settings.isRestored(),
+            settings.cluster(),
             commands,
             queries,
             new RenamedCommands(application.getCommands(), interceptor));
@@ -88,7 +88,7 @@ public final class ApplicationRunner implements OperationRunner {
         new DueWorkRunner(
             scheduler,
             clock,
-            settings.isRestored(),
+            settings.cluster(),
             new TimerSelector(commands),
             timers,
             outboxes,

@@ -11,14 +11,13 @@ import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Selects what a key's due time stands for: a timer, an outbox attempt, or a delay to restart. */
 final class DueWorkRunner {
   private final Scheduler scheduler;
   private final ExecutionClock clock;
-  private final BooleanSupplier isRestored;
+  private final ClusterStatus cluster;
   private final TimerSelector selector;
   private final TimerRunner timers;
   private final OutboxTransitions outboxes;
@@ -27,14 +26,14 @@ final class DueWorkRunner {
   DueWorkRunner(
       Scheduler scheduler,
       ExecutionClock clock,
-      BooleanSupplier isRestored,
+      ClusterStatus cluster,
       TimerSelector selector,
       TimerRunner timers,
       OutboxTransitions outboxes,
       OutboxDispatcher dispatcher) {
     this.scheduler = scheduler;
     this.clock = clock;
-    this.isRestored = isRestored;
+    this.cluster = cluster;
     this.selector = selector;
     this.timers = timers;
     this.outboxes = outboxes;
@@ -49,7 +48,7 @@ final class DueWorkRunner {
     long timerLimitMillis = clock.getTimerLimitMillis();
     boolean exceedsClockSkew = clock.exceedsClockSkew(readingMillis);
     long nowMillis = exceedsClockSkew ? timerLimitMillis : readingMillis;
-    var transaction = new StateTransaction(key, state, pins, nowMillis, isRestored);
+    var transaction = new StateTransaction(key, state, pins, nowMillis, cluster);
 
     boolean paused = transaction.isPaused();
     EntryOverlay overlay = transaction.overlay;

@@ -2,25 +2,39 @@ package io.orgledger.internal.execution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.store.FeatureLevel;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The limits on application code, and what it can know about the cluster.
  *
  * @param slowCommandNanos one run of at least this length is counted and logged
  * @param maxConcurrentDeliveries outbox attempts that one replica has in flight
- * @param isRestored returns whether an export was imported into the cluster
  */
 public record ExecutionSettings(
-    long slowCommandNanos, int maxConcurrentDeliveries, BooleanSupplier isRestored) {
+    long slowCommandNanos, int maxConcurrentDeliveries, ClusterStatus cluster) {
   public static final ExecutionSettings DEFAULT =
       new ExecutionSettings(MILLISECONDS.toNanos(50), 256);
 
   public ExecutionSettings(long slowCommandNanos, int maxConcurrentDeliveries) {
-    this(slowCommandNanos, maxConcurrentDeliveries, () -> false);
+    this(
+        slowCommandNanos,
+        maxConcurrentDeliveries,
+        new ClusterStatus(() -> false, () -> FeatureLevel.LATEST));
   }
 
   public ExecutionSettings withRestored(BooleanSupplier supplier) {
-    return new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries, supplier);
+    return new ExecutionSettings(
+        slowCommandNanos,
+        maxConcurrentDeliveries,
+        new ClusterStatus(supplier, cluster.featureLevel()));
+  }
+
+  public ExecutionSettings withFeatureLevel(Supplier<FeatureLevel> supplier) {
+    return new ExecutionSettings(
+        slowCommandNanos,
+        maxConcurrentDeliveries,
+        new ClusterStatus(cluster.isRestored(), supplier));
   }
 }

@@ -27,6 +27,7 @@ import io.orgledger.internal.requestid.Format1ResultFilter;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateEntry;
 import io.orgledger.internal.state.StateImage;
+import io.orgledger.internal.store.FeatureLevel;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -107,9 +108,15 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       String key,
       KeyState emptyState,
       long nowMillis,
+      FeatureLevel featureLevel,
       SortedRequests requests,
       SortedRequests oldRequests) {
-    super(key, emptyState, new PagePins(), nowMillis, () -> false);
+    super(
+        key,
+        emptyState,
+        new PagePins(),
+        nowMillis,
+        new ClusterStatus(() -> false, () -> featureLevel));
     this.requests = requests;
     this.oldRequests = oldRequests;
   }

@@ -18,7 +18,6 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.tree.WriteTooLargeException;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /**
  * Runs a query, or a write whose request id is new. Any other write is answered from what its id
@@ -28,7 +27,7 @@ final class RequestRunner {
   private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
 
   private final ExecutionClock clock;
-  private final BooleanSupplier isRestored;
+  private final ClusterStatus cluster;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
   private final RenamedCommands renamedCommands;
@@ -37,12 +36,12 @@ final class RequestRunner {
 
   RequestRunner(
       ExecutionClock clock,
-      BooleanSupplier isRestored,
+      ClusterStatus cluster,
       OperationTable<StateTransaction> commands,
       OperationTable<StateReader> queries,
       RenamedCommands renamedCommands) {
     this.clock = clock;
-    this.isRestored = isRestored;
+    this.cluster = cluster;
     this.commands = commands;
     this.queries = queries;
     this.renamedCommands = renamedCommands;
@@ -56,7 +55,7 @@ final class RequestRunner {
       lookup = state.findRequest(request, nowMillis, pins);
     } catch (PageMissException e) {
       recordCommandMisses(
-          new StateTransaction(key, state, pins, nowMillis, isRestored), request, pins);
+          new StateTransaction(key, state, pins, nowMillis, cluster), request, pins);
       if (pins.getRequiredBytes() <= pins.getLimitBytes()) {
         return Outcomes.PAGE_MISS;
       }
@@ -135,7 +134,7 @@ final class RequestRunner {
         ? Outcomes.createUnsupported(round, state, request)
         : applyRequest(
             command,
-            new StateTransaction(key, state, pins, nowMillis, isRestored),
+            new StateTransaction(key, state, pins, nowMillis, cluster),
             state,
             round,
             request,
@@ -227,7 +226,7 @@ final class RequestRunner {
     if (!clock.exceedsClockSkew(nowMillis) || command.isReserved()) {
       return false;
     }
-    var trial = new StateTransaction(transaction.getKey(), state, pins, nowMillis, isRestored);
+    var trial = new StateTransaction(transaction.getKey(), state, pins, nowMillis, cluster);
     try {
       // After a page miss, the run that follows is not applied either.
       return command.run(trial, request.getInput(), pins) != null && trial.hasReadTime();

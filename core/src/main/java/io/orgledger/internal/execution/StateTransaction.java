@@ -21,28 +21,35 @@ import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.FeatureLevel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
 class StateTransaction extends StateReader implements Transaction {
   private final KeyState state;
-  private final BooleanSupplier isRestored;
+  private final ClusterStatus cluster;
+  private final FeatureLevel featureLevel;
   private @Nullable Timer firedTimer;
   private boolean dueTimeChanged;
   private boolean mayExceedStateLimit;
   private long earliestSetTimerMillis = Long.MAX_VALUE;
 
   StateTransaction(
-      String key, KeyState state, PagePins pins, long nowMillis, BooleanSupplier isRestored) {
+      String key, KeyState state, PagePins pins, long nowMillis, ClusterStatus cluster) {
     super(key, state, pins, nowMillis);
     this.state = state;
-    this.isRestored = isRestored;
+    this.cluster = cluster;
+    featureLevel = cluster.featureLevel().get();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel.getNumber();
   }
 
   @Override
@@ -52,7 +59,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public boolean isRestored() {
-    return isRestored.getAsBoolean() || overlay.get(StoredNames.RESTORED) != null;
+    return cluster.isRestored().getAsBoolean() || overlay.get(StoredNames.RESTORED) != null;
   }
 
   @Override
@@ -320,7 +327,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   /** Returns a transaction on the same state and time, without the changes of this one. */
   final StateTransaction restartTransaction(PagePins pins) {
-    return new StateTransaction(getKey(), state, pins, nowMillis, isRestored);
+    return new StateTransaction(getKey(), state, pins, nowMillis, cluster);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.orgledger.internal.fsck;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,11 @@ public final class DeadlineStore implements ObjectStore {
     this.timeoutNanos = timeoutNanos;
     this.onTimeout = onTimeout;
     lastSuccessNanos = scheduler.getNanos();
+  }
+
+  @Override
+  public FeatureLevel getFeatureLevel() {
+    return store.getFeatureLevel();
   }
 
   @Override

@@ -36,6 +36,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public FeatureLevel getFeatureLevel() {
+    return delegate.getFeatureLevel();
+  }
+
+  @Override
   public long getClockMillis() {
     return delegate.getClockMillis();
   }

@@ -25,6 +25,14 @@ public interface ObjectStore {
     return 0;
   }
 
+  /**
+   * Returns the cluster's feature level as far as this process knows it, without a request. A store
+   * that wraps another one must forward this call.
+   */
+  default FeatureLevel getFeatureLevel() {
+    return FeatureLevel.LATEST;
+  }
+
   /** Returns the number of shards, which throttle requests independently. */
   default int getShardCount() {
     return 1;

@@ -105,6 +105,11 @@ public final class StoreClient {
     return isActive.getAsBoolean();
   }
 
+  /** See {@link ObjectStore#getFeatureLevel}. */
+  public FeatureLevel getFeatureLevel() {
+    return store.getFeatureLevel();
+  }
+
   /** See {@link ObjectStore#getClockMillis}. */
   public long getClockMillis() {
     return store.getClockMillis();

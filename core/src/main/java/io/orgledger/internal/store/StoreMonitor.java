@@ -126,6 +126,11 @@ public final class StoreMonitor implements ObjectStore {
   }
 
   @Override
+  public FeatureLevel getFeatureLevel() {
+    return store.getFeatureLevel();
+  }
+
+  @Override
   public long getClockMillis() {
     return store.getClockMillis();
   }

@@ -175,6 +175,11 @@ public final class StoreScheduler {
     }
 
     @Override
+    public FeatureLevel getFeatureLevel() {
+      return store.getFeatureLevel();
+    }
+
+    @Override
     public long getClockMillis() {
       return store.getClockMillis();
     }

@@ -39,6 +39,7 @@ public final class SimulatedWorld {
   private final SimulatedStore store;
   private final SimulatedNetwork network;
   private final ClientPorts clientPorts = new ClientPorts(this);
+  private final SimulatedFeatureLevels featureLevels = new SimulatedFeatureLevels(this);
   private final TurnScheduler turnScheduler = new TurnScheduler(this);
   private int threadCount = 1;
   private boolean runningInParallel;
@@ -93,6 +94,10 @@ public final class SimulatedWorld {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  public SimulatedFeatureLevels getFeatureLevels() {
+    return featureLevels;
   }
 
   public ClientPorts getClientPorts() {

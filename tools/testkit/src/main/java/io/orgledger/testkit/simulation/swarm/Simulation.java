@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.check.Property;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final int LEDGER_SEED_PERIOD = 4;
   private static final int STREAM_SEED_PERIOD = 3;
+  private static final int FEATURE_LEVEL_SEED_PERIOD = 7;
 
   /** The documented tolerance. A longer stall of a link is a partition, and so a fault. */
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
@@ -59,6 +61,7 @@ public final class Simulation {
     if (runsStreams(seed)) {
       SwarmSettings.enableStreams(cluster, sampler);
     }
+    setUpFeatureLevel(world);
     Workload workload = new Workload(cluster, sampler);
     Map<Property, Long> ledgerCheckCounts = Map.of();
     Throwable failure = null;
@@ -79,6 +82,20 @@ public final class Simulation {
             .sum(),
         ledgerCheckCounts,
         failure);
+  }
+
+  /** Of seven seeds, one stays at level 2, two rise during the faults, and four start at 3. */
+  private static void setUpFeatureLevel(SimulatedWorld world) {
+    int index = Math.floorMod(world.getSeed(), FEATURE_LEVEL_SEED_PERIOD);
+    if (index <= 2) {
+      world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    }
+    if (index == 1 || index == 2) {
+      Sampler sampler = new Sampler(new SplittableRandom(world.getSeed()));
+      world.schedule(
+          sampler.sampleMillis(500, 4000).toNanos(),
+          () -> world.getFeatureLevels().raiseLevel(Duration.ofSeconds(10)));
+    }
   }
 
   private static Map<Property, Long> runPhases(
