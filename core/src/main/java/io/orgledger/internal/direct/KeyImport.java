@@ -22,6 +22,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SlotScan;
+import io.orgledger.internal.stream.SlotStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -245,8 +246,8 @@ final class KeyImport {
     Consumer<List<StreamBatch>> putSeal =
         batches -> new RootRegister(client).sealRoot(root, batches, "import", 0, swap -> loadKey());
     if (root.root().hasAttachment()) {
-      new SlotScan(client, root.root())
-          .fenceSlots(new SlotScan.Callback(putSeal, operation::failAsCorrupt));
+      new SlotStore(client)
+          .fenceSlots(root.root(), true, new SlotScan.Callback(putSeal, operation::failAsCorrupt));
     } else {
       putSeal.accept(List.of());
     }

@@ -85,7 +85,7 @@ public final class LogEngine implements Engine {
   private final RoundHistory history;
   private final KeyTable.Factory keyTables;
   private final BiFunction<LogWriter, KeyTable, TransferCoordinator> moverFactory;
-  private final FencedUploadStore uploads;
+
   private final StoreScheduler stores;
   private final StreamService streams;
   private final Metrics metrics;
@@ -135,7 +135,9 @@ public final class LogEngine implements Engine {
     deliveries = runner.getDeliveries();
     quarantine = runner.getQuarantine();
     metrics.setMemoryBudget(memory);
-    uploads = new FencedUploadStore(store, scheduler);
+    FencedUploadStore uploads =
+        new FencedUploadStore(
+            store, scheduler, () -> current == null ? null : current.writer().getReadBarrier());
     stores = new StoreScheduler(uploads, scheduler, metrics);
     streams =
         new StreamService(
@@ -338,7 +340,7 @@ public final class LogEngine implements Engine {
     current = null;
     serving = false;
     if (closed != null) {
-      uploads.setLog(null);
+
       closed.writer().close();
       closed.keys().close();
       // Pending timers and store requests still reach both. The current event may use their data.
@@ -411,7 +413,7 @@ public final class LogEngine implements Engine {
       LogWriter writer =
           new LogWriter(
               self.logId(), scheduler, stores, streams, settings.log(), memory, metrics, this);
-      uploads.setLog(writer);
+
       writer.setReachability(reachability);
       KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
       TransferCoordinator mover = moverFactory.apply(writer, keys);

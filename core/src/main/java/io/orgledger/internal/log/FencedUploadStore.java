@@ -6,10 +6,8 @@ import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Uploader;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,24 +21,26 @@ public final class FencedUploadStore extends ForwardingObjectStore
   private static final Failed LOG_CLOSED = new Failed(FailureKind.CONFLICT, "the log is closed");
 
   private final Scheduler scheduler;
-  private final Map<Object, Runnable> closeCallbacks = new LinkedHashMap<>();
-  private @Nullable LogWriter log;
+  private final Supplier<@Nullable ReadBarrier> currentBarrier;
 
-  public FencedUploadStore(ObjectStore store, Scheduler scheduler) {
+  /**
+   * Creates the store; {@code currentBarrier} returns that of the open log, or null without one.
+   */
+  public FencedUploadStore(
+      ObjectStore store, Scheduler scheduler, Supplier<@Nullable ReadBarrier> currentBarrier) {
     super(store);
     this.scheduler = scheduler;
-  }
-
-  /** Sets the open log, if any, and fails the uploads that wait for the previous one. */
-  public void setLog(@Nullable LogWriter newLog) {
-    log = newLog;
-    closeCallbacks.values().forEach(scheduler::execute);
-    closeCallbacks.clear();
+    this.currentBarrier = currentBarrier;
   }
 
   @Override
   public void confirmOpen(Consumer<Boolean> callback) {
-    waitForLog(LogWriter::confirmOpen, () -> callback.accept(true), () -> callback.accept(false));
+    ReadBarrier barrier = currentBarrier.get();
+    if (barrier == null) {
+      scheduler.execute(() -> callback.accept(false));
+    } else {
+      barrier.confirmOpen(() -> callback.accept(true), () -> callback.accept(false));
+    }
   }
 
   @Override
@@ -50,39 +50,22 @@ public final class FencedUploadStore extends ForwardingObjectStore
         condition.ifMatch() != null
             && (name.startsWith(ObjectNames.PAGE_PREFIX)
                 || ObjectNames.parseRunId(name).isPresent());
-    if (isContentUpload && isInEarlierLog(name)) {
-      scheduler.execute(() -> callback.accept(LOG_CLOSED));
-    } else if (isContentUpload || (condition.ifAbsent() && ObjectNames.isSlotName(name))) {
-      waitForLog(
-          LogWriter::runWhenRecentlyOpen,
-          () -> delegate.put(name, body, condition, callback),
-          () -> callback.accept(LOG_CLOSED));
-    } else {
+    if (!isContentUpload && !(condition.ifAbsent() && ObjectNames.isSlotName(name))) {
       delegate.put(name, body, condition, callback);
+      return;
+    }
+    ReadBarrier barrier = currentBarrier.get();
+    if (barrier == null || isRunOfEarlierLog(name, barrier.getLogId())) {
+      scheduler.execute(() -> callback.accept(LOG_CLOSED));
+    } else {
+      barrier.runWhenRecentlyOpen(
+          () -> delegate.put(name, body, condition, callback), () -> callback.accept(LOG_CLOSED));
     }
   }
 
   /** A put can wait in a queue until its log has been replaced. A trim writes to any log. */
-  private boolean isInEarlierLog(String name) {
-    return log != null
-        && ObjectNames.parseRunId(name).stream().anyMatch(id -> LogTrim.getGeneration(id) == 0)
-        && !name.startsWith(ObjectNames.getLogPrefix(log.getLogId()));
-  }
-
-  private void waitForLog(
-      BiConsumer<LogWriter, Runnable> check, Runnable onOpen, Runnable onClosed) {
-    if (log == null) {
-      scheduler.execute(onClosed);
-      return;
-    }
-    Object waiter = new Object();
-    closeCallbacks.put(waiter, onClosed);
-    check.accept(
-        log,
-        () -> {
-          if (closeCallbacks.remove(waiter) != null) {
-            onOpen.run();
-          }
-        });
+  private static boolean isRunOfEarlierLog(String name, long currentLogId) {
+    return ObjectNames.parseRunId(name).stream().anyMatch(id -> LogTrim.getGeneration(id) == 0)
+        && !name.startsWith(ObjectNames.getLogPrefix(currentLogId));
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** What becomes saved with one batch. With a stream, several batches are in flight at a time. */
 final class UnsavedBatch {
-  /** 0 if the stream is off. */
+  /** Consecutive within a log, from 1. */
   final long number;
 
   final long startNanos;

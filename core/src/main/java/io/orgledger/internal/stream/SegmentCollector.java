@@ -1,29 +1,24 @@
 package io.orgledger.internal.stream;
 
-import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /** Removes the segments that no root needs (rule 18), so that none can return (rule 21). */
 public final class SegmentCollector {
-  private static final int PARALLEL_READ_COUNT = 32;
 
   private final StoreClient store;
-  private final Set<String> tombstoneNames = new HashSet<>();
+  private final SlotStore slots;
 
   public SegmentCollector(StoreClient store) {
     this.store = store;
+    slots = new SlotStore(store);
   }
 
   /**
@@ -56,21 +51,10 @@ public final class SegmentCollector {
   public void removeGarbage(List<String> names, Runnable onRemoved) {
     Set<String> reservedNames = new LinkedHashSet<>();
     names.forEach(name -> reservedNames.addAll(ObjectNames.listReservedSlotNames(name)));
-    putTombstones(
-        reservedNames.stream().filter(name -> !tombstoneNames.contains(name)).toList(),
-        () ->
-            store.deleteAll(
-                names.stream().filter(name -> !reservedNames.contains(name)).toList(), onRemoved));
-  }
-
-  /** Overwrites slots that no root needs, so that the store rejects every later segment put. */
-  void putTombstones(List<String> slotNames, Runnable onStored) {
-    filterNames(
-        slotNames,
-        (name, onResult) ->
-            store.put(name, StreamFormat.encodeTombstone(name), () -> onResult.accept(true)),
-        new ArrayList<>(),
-        storedNames -> onStored.run());
+    slots.deleteSlots(
+        names.stream().filter(name -> !reservedNames.contains(name)).toList(),
+        List.copyOf(reservedNames),
+        onRemoved);
   }
 
   /**
@@ -89,13 +73,13 @@ public final class SegmentCollector {
     store.listAll(
         ObjectNames.MEMBER_PREFIX,
         memberNames ->
-            filterNames(
+            NameFilter.filterNames(
                 memberNames,
                 (name, callback) -> checkAttached(name, writerLogId, callback),
                 new ArrayList<>(),
                 attachedMembers -> {
                   if (attachedMembers.isEmpty()) {
-                    selectSegments(slotNames, new ArrayList<>(reservationNames), onGarbage);
+                    slots.selectSegments(slotNames, new ArrayList<>(reservationNames), onGarbage);
                   } else {
                     onPinned.run();
                   }
@@ -113,58 +97,5 @@ public final class SegmentCollector {
         logId.getAsLong(),
         root ->
             callback.accept(root == null || root.getAttachment().getWriterLogId() == writerLogId));
-  }
-
-  /** Reads the slots, and adds those that exist and hold no tombstone to {@code selected}. */
-  void selectSegments(
-      List<String> slotNames, List<String> selected, Consumer<List<String>> callback) {
-    filterNames(
-        slotNames.stream().filter(name -> !tombstoneNames.contains(name)).toList(),
-        (name, onResult) ->
-            store.get(
-                GetRequest.of(name),
-                result ->
-                    onResult.accept(
-                        result instanceof Found found && !recordIfTombstone(name, found))),
-        selected,
-        callback);
-  }
-
-  private boolean recordIfTombstone(String name, Found found) {
-    try {
-      if (StreamFormat.decodeSlot(name, found.body()).getTombstone()) {
-        tombstoneNames.add(name);
-      }
-      return tombstoneNames.contains(name);
-    } catch (CorruptObjectException e) {
-      // A damaged segment may hold erased content, and is larger than any tombstone.
-      return found.body().size() <= StreamFormat.encodeTombstone(name).size();
-    }
-  }
-
-  /** Adds the {@code names} that pass the asynchronous {@code filter} to {@code selected}. */
-  private static void filterNames(
-      List<String> names,
-      BiConsumer<String, Consumer<Boolean>> filter,
-      List<String> selected,
-      Consumer<List<String>> callback) {
-    int count = Math.min(names.size(), PARALLEL_READ_COUNT);
-    if (count == 0) {
-      callback.accept(selected);
-      return;
-    }
-    int[] pendingCount = {count};
-    for (String name : names.subList(0, count)) {
-      filter.accept(
-          name,
-          passes -> {
-            if (passes) {
-              selected.add(name);
-            }
-            if (--pendingCount[0] == 0) {
-              filterNames(names.subList(count, names.size()), filter, selected, callback);
-            }
-          });
-    }
   }
 }

@@ -1,8 +1,6 @@
 package io.orgledger.internal.stream;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -16,7 +14,7 @@ final class SlotReservations {
 
   private final long logId;
   private final long streamNumber;
-  private final StoreClient store;
+  private final SlotStore slots;
   private final Consumer<Runnable> confirmLogOpen;
 
   /** The blocks in {@code [firstBlock, endBlock)} are reserved. */
@@ -26,10 +24,10 @@ final class SlotReservations {
   private boolean reserving;
 
   SlotReservations(
-      long logId, long streamNumber, StoreClient store, Consumer<Runnable> confirmLogOpen) {
+      long logId, long streamNumber, SlotStore slots, Consumer<Runnable> confirmLogOpen) {
     this.logId = logId;
     this.streamNumber = streamNumber;
-    this.store = store;
+    this.slots = slots;
     this.confirmLogOpen = confirmLogOpen;
   }
 
@@ -47,9 +45,8 @@ final class SlotReservations {
       return;
     }
     reserving = true;
-    store.put(
+    slots.putReservation(
         ObjectNames.getReservationName(logId, streamNumber, endBlock),
-        ByteString.EMPTY,
         () ->
             confirmLogOpen.accept(
                 () -> {
@@ -67,6 +64,6 @@ final class SlotReservations {
             .mapToObj(block -> ObjectNames.getReservationName(logId, streamNumber, block))
             .toList();
     firstBlock += names.size();
-    store.deleteGarbage(names);
+    slots.deleteReservations(names);
   }
 }

@@ -57,15 +57,11 @@ public final class SlotScan {
   /** Gets the batches in ascending order, or the reason why a slot is unreadable. */
   public record Callback(Consumer<List<StreamBatch>> onBatches, Consumer<String> onDamage) {}
 
-  public SlotScan(StoreClient store, Root root) {
-    this(store, root, /* requiresListing= */ true);
-  }
-
   /**
    * Unless {@code requiresListing}, a scan continues if its first listing times out, as a failover
    * must. It then misses only the segments behind a whole window that was deleted from outside.
    */
-  public SlotScan(StoreClient store, Root root, boolean requiresListing) {
+  SlotScan(StoreClient store, Root root, boolean requiresListing) {
     this.store = store;
     this.requiresListing = requiresListing;
     attachment = root.getAttachment();
@@ -74,7 +70,7 @@ public final class SlotScan {
   }
 
   /** Reads the slots up to {@code WINDOW - 1} past the first one without a segment. */
-  public void readSlots(Callback callback) {
+  void readSlots(Callback callback) {
     readListedSlots(
         requiresListing,
         callback,
@@ -164,7 +160,7 @@ public final class SlotScan {
    * Puts tombstones until every slot from the start slot to {@code WINDOW - 1} past a tombstone is
    * occupied. They go a window at a time, which overtakes a writer that is still running.
    */
-  public void fenceSlots(Callback callback) {
+  void fenceSlots(Callback callback) {
     readListedSlots(requiresListing, callback, () -> fillSlots(gapSlot, callback));
   }
 

@@ -16,7 +16,6 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -48,7 +47,7 @@ final class StreamHost {
   private final MemoryBudget.Account account;
   private final Metrics metrics;
   private final Consumer<Runnable> confirmLogOpen;
-  private final SegmentCollector collector;
+  private final SlotStore backgroundSlots;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
   private final Queue<Purge> purges = new ArrayDeque<>();
   private long lastStreamNumber;
@@ -72,8 +71,8 @@ final class StreamHost {
     this.metrics = metrics;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
-    collector =
-        new SegmentCollector(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
+    backgroundSlots =
+        new SlotStore(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
     account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
     metrics.setGauge("stream_attachments", () -> getOpenAttachments().size());
     scheduler.schedule(TICK_NANOS, this::runTick);
@@ -162,7 +161,7 @@ final class StreamHost {
         scheduleSweep();
       }
     }
-    streams.values().removeIf(StreamWriter::isCollected);
+    streams.values().removeIf(StreamWriter::tryFinishCollection);
     while (!purges.isEmpty() && streams.floorKey(purges.element().lastStreamNumber()) == null) {
       sweepSlots(purges.remove().onPurged());
     }
@@ -188,13 +187,7 @@ final class StreamHost {
 
   /** Deletes the segments that duplicated puts have recreated. */
   private void sweepSlots(Runnable onDeleted) {
-    store.listAll(
-        ObjectNames.getSlotPrefix(logId),
-        names ->
-            collector.selectSegments(
-                names.stream().filter(this::isGarbage).toList(),
-                new ArrayList<>(),
-                segments -> store.deleteAll(segments, onDeleted)));
+    backgroundSlots.sweepSlots(logId, this::isGarbage, onDeleted);
   }
 
   private boolean isGarbage(String name) {

@@ -52,7 +52,7 @@ public final class StreamReader {
       return;
     }
     if (scan == null || !etag.equals(scannedEtag)) {
-      scan = new SlotScan(store, root, requiresListing);
+      scan = new SlotStore(store).createScan(root, requiresListing);
       scannedEtag = etag;
     }
     String rootName = ObjectNames.getRootName(logId);

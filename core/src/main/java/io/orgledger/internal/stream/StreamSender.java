@@ -1,6 +1,6 @@
 package io.orgledger.internal.stream;
 
-import static java.util.Objects.requireNonNull;
+import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,7 +24,6 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The holder's side of a stream: it attaches one log, sends its batches, and decides when its root
@@ -37,9 +36,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>ATTACHED to LATE: a batch is unconfirmed for too long, so roots save the batches too.
  *   <li>LATE to ATTACHED: the stream saves a batch before a root does. Overdue batches still get a
  *       root.
- *   <li>Any to DETACHED: the writer closes the attachment or ends, or the log is idle or stays
- *       late.
+ *   <li>GRANTED, VERIFYING, ATTACHED or LATE to DETACHED: the writer closes the attachment or ends,
+ *       the log is idle, or VERIFYING or LATE times out.
+ *   <li>Any to STOPPED: the log is closed.
  * </ul>
+ *
+ * <p>Batches are numbered from 1. In every state, {@code savedRoot.lastBatch <= lastSavedBatch <=
+ * lastBatch}, {@code lastOverdueBatch <= highestSentBatch <= lastBatch}, and {@code sendCursor <=
+ * lastBatch}.
  */
 public final class StreamSender {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
@@ -64,7 +68,19 @@ public final class StreamSender {
     GRANTED,
     VERIFYING,
     ATTACHED,
-    LATE
+    LATE,
+    STOPPED;
+
+    boolean allowsTransitionTo(State next) {
+      return switch (next) {
+        case GRANTED -> this == DETACHED;
+        case VERIFYING -> this == GRANTED;
+        case ATTACHED -> this == VERIFYING || this == LATE;
+        case LATE -> this == ATTACHED;
+        case DETACHED -> this != DETACHED && this != STOPPED;
+        case STOPPED -> this != STOPPED;
+      };
+    }
   }
 
   /** The log whose batches are sent. */
@@ -89,17 +105,30 @@ public final class StreamSender {
   /** The batches after the saved root. */
   private final ArrayDeque<StreamBatch> batches = new ArrayDeque<>();
 
-  private @Nullable Listener listener;
+  private final Listener listener;
   private State state = State.DETACHED;
 
-  /** The default instance while DETACHED. */
+  /** The default instance while DETACHED or STOPPED. */
   private AttachmentId attachment = AttachmentId.getDefaultInstance();
 
+  /** The attachment that the latest built root names, whether or not that root is saved. */
+  private AttachmentId builtAttachment = AttachmentId.getDefaultInstance();
+
   private Root savedRoot = Root.getDefaultInstance();
+
+  /** The highest next slot that the writer has reported for {@link #attachment}. */
   private long reportedNextSlot;
+
+  /** The encoded size of {@link #batches}. */
   private long retainedBytes;
+
+  /** The number of the newest batch. */
   private long lastBatch;
+
+  /** A root or segments are known to have saved all batches up to this one. */
   private long lastSavedBatch;
+
+  /** The newest batch that was sent under any attachment, and that a segment may thus have. */
   private long highestSentBatch;
 
   /** The last batch whose time for a confirmation is over, in any state. */
@@ -132,7 +161,9 @@ public final class StreamSender {
       StoreScheduler stores,
       StreamPeers peers,
       StreamSettings settings,
-      Metrics metrics) {
+      Metrics metrics,
+      Listener listener) {
+    this.listener = listener;
     this.peers = peers;
     this.settings = settings;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
@@ -142,10 +173,6 @@ public final class StreamSender {
     nextSearchNanos = scheduler.getNanos();
     lastSampleNanos = nextSearchNanos;
     scheduler.schedule(TICK_NANOS, this::runTick);
-  }
-
-  public void setListener(Listener listener) {
-    this.listener = listener;
   }
 
   /** Returns whether new batches go to a stream writer. */
@@ -172,29 +199,39 @@ public final class StreamSender {
     return Math.floorMod(sendPhaseNanos - nowNanos - 1, settings.putIntervalNanos()) + 1;
   }
 
-  /** Numbers a batch, sends it if the log is attached, and returns its number. */
-  public long appendBatch(ByteString records, List<RunReference> runs, int writeCount) {
+  /** Adds the batch with the next number, and sends it if the log is attached. */
+  public void appendBatch(
+      long number, ByteString records, List<RunReference> runs, int writeCount) {
+    checkInvariant(
+        number == lastBatch + 1, "rule 13: batch %d follows batch %d", number, lastBatch);
+    lastBatch = number;
     StreamBatch batch =
-        StreamBatch.newBuilder()
-            .setNumber(++lastBatch)
-            .setRecords(records)
-            .addAllRuns(runs)
-            .build();
+        StreamBatch.newBuilder().setNumber(number).setRecords(records).addAllRuns(runs).build();
     batches.add(batch);
     retainedBytes += batch.getSerializedSize();
     lastBatchNanos = scheduler.getNanos();
     tickWriteCount += writeCount;
     sendBatches();
-    return lastBatch;
   }
 
   /** Completes a root that has all batches so far. The writer reported its start slot earlier. */
   public void fillRoot(Root.Builder root) {
     lastRootNanos = scheduler.getNanos();
     root.setLastBatch(lastBatch);
-    if (state != State.DETACHED) {
+    if (hasAttachment()) {
       root.setAttachment(attachment).setStartSlot(reportedNextSlot);
     }
+    builtAttachment = root.getAttachment();
+    checkInvariant(
+        root.getStartSlot() <= reportedNextSlot,
+        "rule 15: a root has start slot %d, but the writer has reported next slot %d",
+        root.getStartSlot(),
+        reportedNextSlot);
+    checkIndexes();
+  }
+
+  private boolean hasAttachment() {
+    return state != State.DETACHED && state != State.STOPPED;
   }
 
   public void onRootSaved(Root root) {
@@ -257,6 +294,7 @@ public final class StreamSender {
     long sentBatch = lastBatch;
     sendCursor = sentBatch;
     highestSentBatch = sentBatch;
+    checkAppend(append);
     peers.sendMessage(
         attachment.getWriterLogId(),
         StreamMessage.newBuilder().setAttachment(attachment).setAppend(append));
@@ -269,6 +307,43 @@ public final class StreamSender {
             setState(State.LATE);
           }
         });
+  }
+
+  private void checkAppend(StreamAppend.Builder append) {
+    checkIndexes();
+    checkInvariant(
+        savedRoot.getAttachment().equals(attachment),
+        "rule 13: batch %d is sent under attachment %d, which the saved root does not name",
+        lastBatch,
+        attachment.getNumber());
+    checkInvariant(
+        builtAttachment.equals(attachment),
+        "rule 15: batch %d is sent under attachment %d, which a built root drops",
+        lastBatch,
+        attachment.getNumber());
+    checkInvariant(
+        append.getRootStartSlot() == savedRoot.getStartSlot(),
+        "rule 18: an append moves the pin to slot %d, but the saved root has start slot %d",
+        append.getRootStartSlot(),
+        savedRoot.getStartSlot());
+  }
+
+  private void checkIndexes() {
+    checkInvariant(
+        savedRoot.getLastBatch() <= lastSavedBatch
+            && lastSavedBatch <= lastBatch
+            && lastOverdueBatch <= highestSentBatch
+            && highestSentBatch <= lastBatch
+            && sendCursor <= lastBatch
+            && batches.size() == lastBatch - savedRoot.getLastBatch(),
+        "rule 13: inconsistent batch numbers: root=%d saved=%d overdue=%d sent=%d cursor=%d last=%d retainedCount=%d",
+        savedRoot.getLastBatch(),
+        lastSavedBatch,
+        lastOverdueBatch,
+        highestSentBatch,
+        sendCursor,
+        lastBatch,
+        batches.size());
   }
 
   void receiveAttachReply(StreamMessage reply) {
@@ -292,7 +367,7 @@ public final class StreamSender {
   }
 
   void receiveProgress(AttachmentId id, StreamProgress progress) {
-    if (state == State.DETACHED || !id.equals(attachment) || progress.getSavedBatch() > lastBatch) {
+    if (!hasAttachment() || !id.equals(attachment) || progress.getSavedBatch() > lastBatch) {
       return;
     }
     reportedNextSlot = Math.max(reportedNextSlot, progress.getNextSlot());
@@ -306,15 +381,26 @@ public final class StreamSender {
     if (savesBatch) {
       failureCount = 0;
       lastSavedBatch = progress.getSavedBatch();
-      requireNonNull(listener).onBatchesSaved(lastSavedBatch);
+      listener.onBatchesSaved(lastSavedBatch);
     }
   }
 
   /** Stops for good, and returns the sent batches that the saved root lacks (rule 16). */
   List<StreamBatch> stopSending() {
-    lifetime.close();
-    detach();
-    return batches.stream().filter(batch -> batch.getNumber() <= highestSentBatch).toList();
+    if (state != State.STOPPED) {
+      lifetime.close();
+      detach();
+      setState(State.STOPPED);
+    }
+    List<StreamBatch> sentBatches =
+        batches.stream().filter(batch -> batch.getNumber() <= highestSentBatch).toList();
+    checkInvariant(
+        savedRoot.getLastBatch() + sentBatches.size() >= highestSentBatch,
+        "rule 16: a self-seal has %d batches after batch %d, but batch %d was sent",
+        sentBatches.size(),
+        savedRoot.getLastBatch(),
+        highestSentBatch);
+    return sentBatches;
   }
 
   /** Asks the writer to close {@code id}, without a reply. */
@@ -369,7 +455,7 @@ public final class StreamSender {
   }
 
   private void detach() {
-    if (state != State.DETACHED) {
+    if (hasAttachment()) {
       attachment = AttachmentId.getDefaultInstance();
       nextSearchNanos =
           scheduler.getNanos() + REATTACH_NANOS.sampleDelay(failureCount++, scheduler.getRandom());
@@ -378,8 +464,13 @@ public final class StreamSender {
   }
 
   private void setState(State nextState) {
+    checkInvariant(
+        state.allowsTransitionTo(nextState),
+        "rule 13: a stream sender cannot go from %s to %s",
+        state,
+        nextState);
     state = nextState;
     stateStartNanos = scheduler.getNanos();
-    requireNonNull(listener).onStateChanged();
+    listener.onStateChanged();
   }
 }

@@ -71,14 +71,15 @@ public final class StreamService {
    *
    * @param confirmLogOpen runs its argument if a new read of the root shows the log open
    */
-  public @Nullable StreamSender openLog(long logId, Consumer<Runnable> confirmLogOpen) {
+  public @Nullable StreamSender openLog(
+      long logId, Consumer<Runnable> confirmLogOpen, StreamSender.Listener listener) {
     latestLogId = logId;
     if (settings != null) {
       hostsByLogId.put(
           logId,
           new StreamHost(
               logId, confirmLogOpen, scheduler, stores, peers, settings, memory, metrics));
-      sender = new StreamSender(logId, scheduler, stores, peers, settings, metrics);
+      sender = new StreamSender(logId, scheduler, stores, peers, settings, metrics, listener);
     }
     return sender;
   }
@@ -128,7 +129,7 @@ public final class StreamService {
         () -> {
           if (pendingCloses.remove(close)) {
             metrics.getCounter("stream_tombstone_fences_total").increment();
-            new SlotScan(store, root, /* requiresListing= */ false).fenceSlots(callback);
+            new SlotStore(store).fenceSlots(root, /* requiresListing= */ false, callback);
           }
         });
   }

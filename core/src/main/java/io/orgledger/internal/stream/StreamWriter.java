@@ -1,5 +1,7 @@
 package io.orgledger.internal.stream;
 
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
@@ -12,7 +14,6 @@ import io.orgledger.internal.proto.StreamAppend;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.StreamProgress;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
@@ -27,7 +28,17 @@ import java.util.stream.Stream;
 
 /**
  * Fills the slots of one stream with segments (rule 14), and deletes those below every pin (rule
- * 18). An ended stream starts no slot, but still answers closes.
+ * 18).
+ *
+ * <ul>
+ *   <li>OPEN to ENDED: a slot holds a tombstone, or the host ends the stream. An ended stream
+ *       grants no attachment and starts no slot, but still answers closes.
+ *   <li>ENDED to COLLECTED: no pin, segment or reservation is left.
+ * </ul>
+ *
+ * <p>A slot below {@code nextSlot} moves from {@code slotsInFlight} through {@code confirmedSlots}
+ * to {@code removingSlots}, and is in at most one of them. Every slot in flight is at least {@code
+ * nextSlot - WINDOW}, and every slot that is removed is below every pin.
  */
 final class StreamWriter {
   /** Beyond this, repeating the unconfirmed batches would keep a saturated store saturated. */
@@ -41,10 +52,25 @@ final class StreamWriter {
    */
   private static final int MAX_SILENT_ROOT_INTERVALS = 2;
 
+  private enum State {
+    OPEN,
+    ENDED,
+    COLLECTED;
+
+    boolean allowsTransitionTo(State next) {
+      return switch (next) {
+        case OPEN -> false;
+        case ENDED -> this == OPEN;
+        case COLLECTED -> this == ENDED;
+      };
+    }
+  }
+
   private final long logId;
   private final long streamNumber;
   private final Scheduler scheduler;
   private final StoreClient store;
+  private final SlotStore slots;
   private final SlotReservations reservations;
   private final StreamPeers peers;
   private final StreamSettings settings;
@@ -54,6 +80,7 @@ final class StreamWriter {
   /** The attachments that have a pin, by number. */
   private final Map<Long, Attachment> attachments = new LinkedHashMap<>();
 
+  /** The slots whose put has no outcome yet. */
   private final TreeSet<Long> slotsInFlight = new TreeSet<>();
 
   /** The slots that are known to hold this writer's segments, until their deletion starts. */
@@ -63,13 +90,18 @@ final class StreamWriter {
   private final Set<Long> removingSlots = new TreeSet<>();
 
   /** The puts of which an attempt could recreate its slot after a deletion (rule 21). */
-  private final Map<Long, StoreClient.PendingSwap> unresolvedPuts = new HashMap<>();
+  private final Map<Long, SlotStore.PendingAppend> unresolvedPuts = new HashMap<>();
 
   private long nextAttachmentNumber = 1;
+
+  /** The slot of the next segment. Every earlier slot has had a put. */
   private long nextSlot;
+
+  /** The lowest slot whose put has met a tombstone. */
   private long firstTombstoneSlot = Long.MAX_VALUE;
+
   private boolean putScheduled;
-  private boolean ended;
+  private State state = State.OPEN;
 
   StreamWriter(
       long logId,
@@ -88,13 +120,19 @@ final class StreamWriter {
     this.settings = settings;
     segmentCount = metrics.getCounter("stream_segments_total");
     originNanos = scheduler.getNanos();
-    reservations = new SlotReservations(logId, streamNumber, store, confirmLogOpen);
+    slots = new SlotStore(store);
+    reservations = new SlotReservations(logId, streamNumber, slots, confirmLogOpen);
     reservations.reserveAhead(nextSlot, this::schedulePut);
   }
 
   /** Returns the reply that grants a new attachment, whose pin is the next slot (rule 13). */
   StreamMessage.Builder grantAttachment(
       AttachRequest request, MemoryBudget.Reservation reservation) {
+    checkInvariant(
+        state == State.OPEN,
+        "rule 13: stream %d grants an attachment in state %s",
+        streamNumber,
+        state);
     AttachmentId id =
         AttachmentId.newBuilder()
             .setWriterLogId(logId)
@@ -115,7 +153,7 @@ final class StreamWriter {
 
   void receiveAppend(AttachmentId id, StreamAppend append) {
     Attachment attachment = attachments.get(id.getNumber());
-    if (attachment == null || attachment.closed) {
+    if (attachment == null || !attachment.isOpen()) {
       return;
     }
     attachment.writesPerSecond = append.getWritesPerSecond();
@@ -141,16 +179,28 @@ final class StreamWriter {
   }
 
   private void closeAttachment(Attachment attachment) {
-    if (!attachment.closed) {
-      attachment.closed = true;
+    if (attachment.isOpen()) {
+      attachment.close();
       sendProgress(attachment);
     }
   }
 
   /** Sends every holder back to its root. */
   void endStream() {
-    ended = true;
-    attachments.values().forEach(this::closeAttachment);
+    if (state == State.OPEN) {
+      setState(State.ENDED);
+      attachments.values().forEach(this::closeAttachment);
+    }
+  }
+
+  private void setState(State nextState) {
+    checkInvariant(
+        state.allowsTransitionTo(nextState),
+        "rule 14: stream %d cannot go from %s to %s",
+        streamNumber,
+        state,
+        nextState);
+    state = nextState;
   }
 
   void releaseMemory() {
@@ -158,17 +208,20 @@ final class StreamWriter {
   }
 
   boolean hasEnded() {
-    return ended;
+    return state != State.OPEN;
   }
 
   /** Returns whether the stream has ended, and all of its segments have been deleted. */
-  boolean isCollected() {
-    return ended
+  boolean tryFinishCollection() {
+    if (state == State.ENDED
         && attachments.isEmpty()
         && slotsInFlight.isEmpty()
         && confirmedSlots.isEmpty()
         && reservations.isEmpty()
-        && removingSlots.isEmpty();
+        && removingSlots.isEmpty()) {
+      setState(State.COLLECTED);
+    }
+    return state == State.COLLECTED;
   }
 
   /** Returns whether this writer's segment in {@code slot} has been deleted or overwritten. */
@@ -180,7 +233,7 @@ final class StreamWriter {
   }
 
   List<Attachment> getOpenAttachments() {
-    return attachments.values().stream().filter(attachment -> !attachment.closed).toList();
+    return attachments.values().stream().filter(Attachment::isOpen).toList();
   }
 
   private long getNextPutDelayNanos() {
@@ -198,7 +251,7 @@ final class StreamWriter {
   private boolean mayStartSlot() {
     boolean isWindowFull =
         !slotsInFlight.isEmpty() && slotsInFlight.first() <= nextSlot - StreamFormat.WINDOW;
-    return !ended
+    return state == State.OPEN
         && reservations.isReserved(nextSlot)
         && !isWindowFull
         && attachments.values().stream().anyMatch(Attachment::hasNewBatch)
@@ -212,6 +265,7 @@ final class StreamWriter {
       return;
     }
     long slot = nextSlot++;
+    checkSlotStart(slot);
     Slot.Builder builder =
         Slot.newBuilder().setName(ObjectNames.getSlotName(logId, streamNumber, slot));
     for (Attachment attachment : attachments.values()) {
@@ -229,15 +283,30 @@ final class StreamWriter {
     unresolvedPuts.put(slot, sendSegment(slot, segment));
   }
 
-  private StoreClient.PendingSwap sendSegment(long slot, Slot segment) {
-    return store.compareAndSwap(
-        segment.getName(),
-        ObjectFormat.SLOT.encode(segment),
-        null,
+  private void checkSlotStart(long slot) {
+    long firstUnconfirmedSlot =
+        Math.min(firstTombstoneSlot, slotsInFlight.isEmpty() ? slot : slotsInFlight.first());
+    checkInvariant(
+        state == State.OPEN && slot - firstUnconfirmedSlot < StreamFormat.WINDOW,
+        "rule 14: stream %d starts slot %d in state %s, while slot %d is unconfirmed",
+        streamNumber,
+        slot,
+        state,
+        firstUnconfirmedSlot);
+    checkInvariant(
+        reservations.isReserved(slot),
+        "rule 21: stream %d starts slot %d without a reservation",
+        streamNumber,
+        slot);
+  }
+
+  private SlotStore.PendingAppend sendSegment(long slot, Slot segment) {
+    return slots.appendSegment(
+        segment,
         settings.lateNanos(),
         result -> {
           slotsInFlight.remove(slot);
-          if (result instanceof StoreClient.Swapped) {
+          if (result == SlotStore.AppendResult.SAVED) {
             confirmSegment(slot, segment);
           } else {
             firstTombstoneSlot = Math.min(firstTombstoneSlot, slot);
@@ -273,7 +342,7 @@ final class StreamWriter {
         .setSavedBatch(attachment.getLastSavedBatch())
         .setNextSlot(nextSlot)
         .setNextPutDelayNanos(getNextPutDelayNanos())
-        .setClosed(attachment.closed)
+        .setClosed(!attachment.isOpen())
         .build();
   }
 
@@ -285,23 +354,25 @@ final class StreamWriter {
           || nextSlot - attachment.getPinnedSlot() > MAX_PINNED_SLOT_COUNT) {
         closeAttachment(attachment);
       }
-      if (attachment.closed && !attachment.readingRoot) {
+      if (attachment.needsRootRead()) {
         unpinIfDetached(attachment);
       }
     }
   }
 
   private void unpinIfDetached(Attachment attachment) {
-    attachment.readingRoot = true;
+    attachment.startRootRead();
     StreamFormat.readRoot(
         store,
         attachment.logId,
         root -> {
-          attachment.readingRoot = false;
+
           // A sealed root names no attachment.
           if (root != null && !root.getAttachment().equals(attachment.id)) {
             attachments.remove(attachment.id.getNumber());
-            attachment.releaseMemory();
+            attachment.unpin(root);
+          } else {
+            attachment.keepPin();
           }
         });
   }
@@ -316,24 +387,41 @@ final class StreamWriter {
     }
     reservations.releaseBlocks(
         Stream.concat(slotsInFlight.stream(), confirmedSlots.stream())
-            .reduce(ended ? Long.MAX_VALUE : nextSlot, Math::min));
+            .reduce(hasEnded() ? Long.MAX_VALUE : nextSlot, Math::min));
     long endSlot =
         attachments.values().stream().mapToLong(Attachment::getPinnedSlot).min().orElse(nextSlot);
-    Set<Long> slots = confirmedSlots.headSet(endSlot);
-    if (slots.isEmpty()) {
+    Set<Long> unpinnedSlots = confirmedSlots.headSet(endSlot);
+    if (unpinnedSlots.isEmpty()) {
       return false;
     }
     List<String> deletedNames = new ArrayList<>();
     List<String> fencedNames = new ArrayList<>();
-    for (long slot : slots) {
-      StoreClient.PendingSwap put = unresolvedPuts.remove(slot);
+    for (long slot : unpinnedSlots) {
+      checkRemoval(slot);
+      SlotStore.PendingAppend put = unresolvedPuts.remove(slot);
       (put != null && put.hasUnresolvedAttempt() ? fencedNames : deletedNames)
           .add(ObjectNames.getSlotName(logId, streamNumber, slot));
     }
-    removingSlots.addAll(slots);
-    slots.clear();
-    new SegmentCollector(store)
-        .putTombstones(fencedNames, () -> store.deleteAll(deletedNames, removingSlots::clear));
+    removingSlots.addAll(unpinnedSlots);
+    unpinnedSlots.clear();
+    slots.deleteSlots(deletedNames, fencedNames, removingSlots::clear);
     return true;
+  }
+
+  private void checkRemoval(long slot) {
+    checkInvariant(
+        !slotsInFlight.contains(slot) && slot != firstTombstoneSlot,
+        "rule 18: stream %d removes slot %d, which holds no confirmed segment",
+        streamNumber,
+        slot);
+    for (Attachment attachment : attachments.values()) {
+      checkInvariant(
+          slot < attachment.getPinnedSlot(),
+          "rule 18: stream %d removes slot %d, but attachment %d pins slot %d",
+          streamNumber,
+          slot,
+          attachment.id.getNumber(),
+          attachment.getPinnedSlot());
+    }
   }
 }

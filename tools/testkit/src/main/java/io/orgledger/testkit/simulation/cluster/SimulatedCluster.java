@@ -17,6 +17,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SlotScan;
+import io.orgledger.internal.stream.SlotStore;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -268,8 +269,10 @@ public final class SimulatedCluster {
       var client =
           new StoreClient(
               readerProcess.getStore(), readerProcess, () -> world.getNanos() < deadlineNanos);
-      new SlotScan(client, root)
+      new SlotStore(client)
           .fenceSlots(
+              root,
+              true,
               new SlotScan.Callback(
                   batches ->
                       new RootRegister(client)

@@ -1,0 +1,313 @@
+package io.orgledger.internal.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.RunBuilder.DeferredWrites;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.HedgePolicy;
+import io.orgledger.internal.stream.StreamSender;
+import io.orgledger.internal.stream.StreamService;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a batch is built and what saves it: the stream while the log is attached and the
+ * stream is on time, and otherwise a root. Batches complete in the order of their numbers,
+ * whichever saves them.
+ */
+final class CommitPipeline {
+  /**
+   * The roots of an attached log are large, and too rare for the hedge policy to notice a saturated
+   * link. A whole group falls back at once, and prompt hedges of those roots would fill the link.
+   */
+  private static final long MIN_STREAMING_HEDGE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Scheduler scheduler;
+  private final Lifetime lifetime;
+  private final RunSet runSet;
+  private final RootWriter rootWriter;
+  private final HedgePolicy hedging;
+  private final CommitPacer pacer;
+  private final BatchAccumulator accumulator;
+  private final ReadBarrier barrier;
+
+  /** Null if the commit stream is off. */
+  private final @Nullable StreamSender stream;
+
+  private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
+  private final Metrics.Counter savedWriteCount;
+
+  /** The callbacks that wait for a root put that has not begun. */
+  private List<Runnable> commitCallbacks = new ArrayList<>();
+
+  private Scheduler.@Nullable Cancellable rootTimer;
+  private Scheduler.@Nullable Cancellable sendTimer;
+
+  /** From the building of a root until its batches have completed. */
+  private boolean committing;
+
+  private boolean nextCommitUrgent;
+
+  private final class StreamListener implements StreamSender.Listener {
+    @Override
+    public void onBatchesSaved(long batchNumber) {
+      completeBatches(batchNumber);
+    }
+
+    @Override
+    public void onStateChanged() {
+      runSet.setStreaming(isStreaming());
+      scheduleRequests();
+    }
+  }
+
+  private final class BarrierCommitPath implements ReadBarrier.CommitPath {
+    @Override
+    public boolean isCommittingRoot() {
+      return committing;
+    }
+
+    @Override
+    public boolean isStreaming() {
+      return CommitPipeline.this.isStreaming();
+    }
+
+    @Override
+    public void scheduleRequests() {
+      CommitPipeline.this.scheduleRequests();
+    }
+  }
+
+  CommitPipeline(
+      long logId,
+      Scheduler scheduler,
+      Lifetime lifetime,
+      LogSettings settings,
+      RunSet runSet,
+      RootWriter rootWriter,
+      HedgePolicy hedging,
+      StreamService streams,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.lifetime = lifetime;
+    this.runSet = runSet;
+    this.rootWriter = rootWriter;
+    this.hedging = hedging;
+    pacer = new CommitPacer(settings, scheduler.getNanos());
+    accumulator = new BatchAccumulator(scheduler, settings, runSet, this::scheduleRequests);
+    barrier = new ReadBarrier(logId, scheduler, lifetime, rootWriter, new BarrierCommitPath());
+    stream = streams.openLog(logId, rootWriter::readRoot, new StreamListener());
+    savedWriteCount = metrics.getCounter("saved_writes_total");
+  }
+
+  ReadBarrier getReadBarrier() {
+    return barrier;
+  }
+
+  void appendWrite(LogKeyEntry key, Runnable onSaved) {
+    accumulator.addWrite(key, onSaved);
+    int writeCount = accumulator.getWriteCount();
+    if (CommitPacer.isBatchFull(writeCount) && !CommitPacer.isBatchFull(writeCount - 1)) {
+      cancelTimers();
+    }
+    accumulator.markDirty(key);
+  }
+
+  void markDirty(LogKeyEntry key) {
+    accumulator.markDirty(key);
+  }
+
+  void onSpilled(List<DeferredWrites> writes) {
+    accumulator.addStoredWrites(writes);
+    // The timer may have been set to wait for this spill.
+    rescheduleRequests();
+  }
+
+  void commitRoot(Runnable onSaved) {
+    commitCallbacks.add(onSaved);
+    long nowNanos = scheduler.getNanos();
+    if (rootTimer != null
+        && pacer.getDelayNanos(accumulator.getWriteCount(), nowNanos)
+            > pacer.getMaxRequestedDelayNanos(nowNanos)) {
+      rootTimer.cancel();
+      rootTimer = null;
+    }
+    scheduleRequests();
+  }
+
+  void expectUrgentCommit() {
+    rootWriter.hedgeWithinBudget();
+    pacer.postponeStart(scheduler.getNanos());
+    rescheduleRequests();
+  }
+
+  void commitImmediately() {
+    nextCommitUrgent = true;
+    rootWriter.hedgeUnlessCongested();
+    rescheduleRequests();
+  }
+
+  void setMovingKeys(boolean movingKeys) {
+    pacer.setMovingKeys(movingKeys);
+  }
+
+  long getCommitStallNanos() {
+    return committing ? scheduler.getNanos() - pacer.getLastStartNanos() : 0;
+  }
+
+  void cancelTimers() {
+    if (rootTimer != null) {
+      rootTimer.cancel();
+      rootTimer = null;
+    }
+    if (sendTimer != null) {
+      sendTimer.cancel();
+      sendTimer = null;
+    }
+  }
+
+  private boolean isStreaming() {
+    return stream != null && stream.isSending();
+  }
+
+  private boolean needsRoot() {
+    return !commitCallbacks.isEmpty()
+        || (accumulator.hasNewRecords() && !isStreaming())
+        || (stream != null && stream.isRootDue());
+  }
+
+  private void rescheduleRequests() {
+    cancelTimers();
+    scheduleRequests();
+  }
+
+  private void scheduleRequests() {
+    if (stream != null
+        && sendTimer == null
+        && stream.isSending()
+        && (accumulator.hasNewRecords() || barrier.needsRequest())) {
+      sendTimer =
+          scheduler.schedule(nextCommitUrgent ? 0 : stream.getSendDelayNanos(), this::sendBatch);
+    }
+    if (committing || !lifetime.isActive() || rootTimer != null) {
+      return;
+    }
+    if (needsRoot() || (barrier.needsRequest() && !isStreaming())) {
+      long nowNanos = scheduler.getNanos();
+      long delayNanos =
+          Math.max(
+              nextCommitUrgent ? 0 : getPacingDelayNanos(nowNanos),
+              pacer.getSpillDelayNanos(runSet.getSpillingBytes(), nowNanos));
+      rootTimer = scheduler.schedule(delayNanos, this::startRootRequest);
+    }
+  }
+
+  private long getPacingDelayNanos(long nowNanos) {
+    long maxDelayNanos =
+        commitCallbacks.isEmpty() ? Long.MAX_VALUE : pacer.getMaxRequestedDelayNanos(nowNanos);
+    return Math.max(
+        Math.min(maxDelayNanos, pacer.getDelayNanos(accumulator.getWriteCount(), nowNanos)),
+        pacer.getLastStartNanos() + rootWriter.getMinPutIntervalNanos() - nowNanos);
+  }
+
+  private void sendBatch() {
+    sendTimer = null;
+    if (isStreaming() && accumulator.hasNewRecords()) {
+      nextCommitUrgent = false;
+      appendBatch().confirmCallbacks.addAll(barrier.takeCallbacks());
+      runSet.startMaintenance();
+    } else if (isStreaming() && barrier.needsRequest()) {
+      barrier.startRootRead();
+    }
+    scheduleRequests();
+  }
+
+  private void startRootRequest() {
+    rootTimer = null;
+    if (needsRoot() || !rootWriter.hasSavedRoot()) {
+      startCommit();
+    } else if (barrier.needsRequest()) {
+      barrier.startRootRead();
+    }
+  }
+
+  private void startCommit() {
+    committing = true;
+    pacer.recordStart(accumulator.getWriteCount(), scheduler.getNanos());
+    UnsavedBatch batch = appendBatch();
+    List<Runnable> callbacks = commitCallbacks;
+    callbacks.addAll(barrier.takeCallbacks());
+    commitCallbacks = new ArrayList<>();
+    Root.Builder builder = rootWriter.createNextRoot();
+    List<String> droppedRuns = runSet.fillRoot(builder);
+    if (stream != null) {
+      stream.fillRoot(builder);
+    }
+    Root root = builder.build();
+    rootWriter.putRoot(
+        root,
+        pacer.getLastStartNanos(),
+        isStreaming() ? MIN_STREAMING_HEDGE_NANOS : 0,
+        latencyNanos -> {
+          nextCommitUrgent |=
+              hasOverdueWrites(latencyNanos) && hedging.tryHedgeImmediately(scheduler.getNanos());
+          hedging.finishPut(latencyNanos);
+          pacer.recordEnd(scheduler.getNanos());
+          if (stream != null) {
+            stream.onRootSaved(root);
+          }
+          runSet.deleteRuns(droppedRuns);
+          completeBatches(batch.number);
+          committing = false;
+          barrier.completeRequest(callbacks, pacer.getLastStartNanos());
+        });
+    if (nextCommitUrgent) {
+      rootWriter.hedgeUnlessCongested();
+    }
+    nextCommitUrgent = false;
+    runSet.startMaintenance();
+  }
+
+  /**
+   * Returns whether a slow put has delayed the next one, whose writes then form the latency tail. A
+   * full batch is too large to be sent twice for that.
+   */
+  private boolean hasOverdueWrites(long putLatencyNanos) {
+    int writeCount = accumulator.getWriteCount();
+    return hedging.isSlow(putLatencyNanos)
+        && writeCount > 0
+        && !CommitPacer.isBatchFull(writeCount)
+        && pacer.getDelayNanos(writeCount, scheduler.getNanos()) < 0;
+  }
+
+  /** Completes the batches up to {@code batchNumber}, which a root or segments have saved. */
+  private void completeBatches(long batchNumber) {
+    while (lifetime.isActive()
+        && !unsavedBatches.isEmpty()
+        && unsavedBatches.element().number <= batchNumber) {
+      UnsavedBatch batch = unsavedBatches.remove();
+      savedWriteCount.add(batch.getWriteCount());
+      batch.completeWrites(lifetime);
+      if (stream != null) {
+        barrier.completeRequest(batch.confirmCallbacks, batch.startNanos);
+      }
+    }
+  }
+
+  /** Builds the next batch, and sends it if the log is attached. */
+  private UnsavedBatch appendBatch() {
+    BatchAccumulator.BuiltBatch batch = accumulator.buildBatch();
+    UnsavedBatch unsaved = batch.unsaved();
+    if (stream != null) {
+      stream.appendBatch(unsaved.number, batch.records(), batch.runs(), unsaved.getWriteCount());
+    }
+    unsavedBatches.add(unsaved);
+    return unsaved;
+  }
+}

@@ -1,0 +1,138 @@
+package io.orgledger.internal.stream;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The only code, with the {@link SlotScan} that it creates, that puts, reads or deletes a slot or a
+ * reservation. Each slot is one object of the bucket, and so a linearizable register, which rules
+ * 14, 16 and 21 assume.
+ */
+public final class SlotStore {
+  private final StoreClient store;
+
+  /** The slots that were read as tombstones, which never change. */
+  private final Set<String> tombstoneNames = new HashSet<>();
+
+  /** The outcome of {@link #appendSegment}. */
+  enum AppendResult {
+    /** The slot holds the segment. */
+    SAVED,
+    /** The slot holds a tombstone. */
+    FENCED
+  }
+
+  /** An {@link #appendSegment} that may still be running. */
+  interface PendingAppend {
+    /** Returns whether an attempt has an unknown outcome, and may yet reach the store. */
+    boolean hasUnresolvedAttempt();
+  }
+
+  public SlotStore(StoreClient store) {
+    this.store = store;
+  }
+
+  /** Creates the slot that {@code segment} names, unless it is occupied (rule 14). */
+  PendingAppend appendSegment(Slot segment, long hedgeDelayNanos, Consumer<AppendResult> callback) {
+    StoreClient.PendingSwap swap =
+        store.compareAndSwap(
+            segment.getName(),
+            ObjectFormat.SLOT.encode(segment),
+            null,
+            hedgeDelayNanos,
+            result ->
+                callback.accept(
+                    result instanceof StoreClient.Swapped
+                        ? AppendResult.SAVED
+                        : AppendResult.FENCED));
+    return swap::hasUnresolvedAttempt;
+  }
+
+  /**
+   * Returns a scan whose {@link SlotScan#readSlots} finds the batches after {@code root} (rule 17).
+   */
+  SlotScan createScan(Root root, boolean requiresListing) {
+    return new SlotScan(store, root, requiresListing);
+  }
+
+  /** Makes the store reject all later segments of the stream that {@code root} names (rule 16). */
+  public void fenceSlots(Root root, boolean requiresListing, SlotScan.Callback callback) {
+    createScan(root, requiresListing).fenceSlots(callback);
+  }
+
+  /**
+   * Overwrites the slots {@code fencedNames} with tombstones, so that the store rejects every later
+   * segment put (rule 21), and then deletes {@code deletedNames}. No root may need any of them.
+   */
+  void deleteSlots(List<String> deletedNames, List<String> fencedNames, Runnable onDeleted) {
+    NameFilter.filterNames(
+        omitTombstones(fencedNames),
+        (name, onResult) ->
+            store.put(name, StreamFormat.encodeTombstone(name), () -> onResult.accept(true)),
+        new ArrayList<>(),
+        storedNames -> store.deleteAll(deletedNames, onDeleted));
+  }
+
+  /** Lists the slots of {@code logId}, and deletes the segments that satisfy {@code isGarbage}. */
+  void sweepSlots(long logId, Predicate<String> isGarbage, Runnable onDeleted) {
+    store.listAll(
+        ObjectNames.getSlotPrefix(logId),
+        names ->
+            selectSegments(
+                names.stream().filter(isGarbage).toList(),
+                new ArrayList<>(),
+                segments -> store.deleteAll(segments, onDeleted)));
+  }
+
+  /** Reads the slots, and adds those that exist and hold no tombstone to {@code selected}. */
+  void selectSegments(
+      List<String> slotNames, List<String> selected, Consumer<List<String>> callback) {
+    NameFilter.filterNames(
+        omitTombstones(slotNames),
+        (name, onResult) ->
+            store.get(
+                GetRequest.of(name),
+                result ->
+                    onResult.accept(
+                        result instanceof Found found && !recordIfTombstone(name, found))),
+        selected,
+        callback);
+  }
+
+  void putReservation(String name, Runnable onStored) {
+    store.put(name, ByteString.EMPTY, onStored);
+  }
+
+  void deleteReservations(List<String> names) {
+    store.deleteGarbage(names);
+  }
+
+  private List<String> omitTombstones(List<String> slotNames) {
+    return slotNames.stream().filter(name -> !tombstoneNames.contains(name)).toList();
+  }
+
+  private boolean recordIfTombstone(String name, Found found) {
+    try {
+      if (StreamFormat.decodeSlot(name, found.body()).getTombstone()) {
+        tombstoneNames.add(name);
+      }
+      return tombstoneNames.contains(name);
+    } catch (CorruptObjectException e) {
+      // A damaged segment may hold erased content, and is larger than any tombstone.
+      return found.body().size() <= StreamFormat.encodeTombstone(name).size();
+    }
+  }
+}
