@@ -125,6 +125,13 @@ final class ReplicaOptions {
   @Nullable Long standbyMillis;
 
   @Option(
+      names = "--max-clock-skew",
+      paramLabel = "SECONDS",
+      description =
+          "Above this difference between the host's clock and the store's, jobs and webhooks wait, and writes that depend on the time are unavailable. Default: 900.")
+  @Nullable Long maxClockSkewSeconds;
+
+  @Option(
       names = "--max-view-delay-ms",
       paramLabel = "MS",
       description = "For fault tests: delay membership news by a random time up to this.")
@@ -141,6 +148,9 @@ final class ReplicaOptions {
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
     if (standbyMillis != null) {
       builder.setStandbyDuration(Duration.ofMillis(standbyMillis));
+    }
+    if (maxClockSkewSeconds != null) {
+      builder.setMaxClockSkew(Duration.ofSeconds(maxClockSkewSeconds));
     }
     if (commitIntervalMillis != null) {
       builder.setCommitInterval(Duration.ofMillis(commitIntervalMillis));

@@ -13,6 +13,7 @@ import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.stream.StreamSettings;
+import io.orgledger.internal.time.TimeSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class ReplicaBuilder {
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
   private Duration maxViewDelay = Duration.ZERO;
   private Duration commandTimeout = Duration.ofSeconds(1);
+  private Duration maxClockSkew = TimeSource.DEFAULT_MAX_SKEW;
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
   private boolean commitStreamEnabled;
@@ -201,6 +203,25 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets the largest difference between the host's clock and the store's at which time advances a
+   * key. Above it, timers and outbox attempts wait, and a write that depends on the time is {@code
+   * unavailable}. So while one of the two clocks is right, no stored time has a larger error.
+   * Default: 15 minutes.
+   *
+   * @throws IllegalArgumentException if {@code maxClockSkew} is below 5 seconds, the skew of clocks
+   *     that agree
+   */
+  public ReplicaBuilder setMaxClockSkew(Duration maxClockSkew) {
+    Duration minSkew = Duration.ofMillis(TimeSource.TOLERANCE_MILLIS);
+    if (maxClockSkew.compareTo(minSkew) < 0) {
+      throw new IllegalArgumentException(
+          "maxClockSkew must be at least " + minSkew + ", got " + maxClockSkew);
+    }
+    this.maxClockSkew = maxClockSkew;
+    return this;
+  }
+
+  /**
    * Sets the length of one run from which a command or query is counted in {@code
    * slow_commands_total} and named in the log. Default: 50 ms.
    */
@@ -330,6 +351,7 @@ public final class ReplicaBuilder {
         commandTimeout,
         standbyDuration,
         maxViewDelay,
+        maxClockSkew,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(
             logSettings.withStream(commitStreamEnabled ? StreamSettings.forZone(zone) : null),

@@ -22,6 +22,7 @@ import io.orgledger.internal.loop.CallbackDispatcher;
 import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.time.TimeSource;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,10 +71,11 @@ public final class EmbeddedReplica implements Replica {
     resultCallbacks = new ResultCallbacks(dispatcher);
   }
 
-  /** Returns the time of commands minus that of the wall clock, which is normally 0. */
+  /** Returns the store's time minus the host's, or 0 if the two clocks agree. */
   public long getClockCorrectionMillis() {
     RunningReplica replica = running;
-    return replica == null ? 0 : replica.clock.getCorrectionMillis();
+    long skewMillis = replica == null ? 0 : replica.timeSource.getSkewMillis();
+    return Math.abs(skewMillis) > TimeSource.TOLERANCE_MILLIS ? skewMillis : 0;
   }
 
   /** Returns the budget that a server in front of this replica shares, also before the start. */

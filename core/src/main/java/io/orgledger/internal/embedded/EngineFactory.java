@@ -7,15 +7,18 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.ApplicationRunner;
-import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.time.TimeSource;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -26,20 +29,30 @@ public final class EngineFactory {
   private final Network network;
   private final Metrics metrics;
   private final InvocationInterceptor interceptor;
-  private final ExecutionClock clock;
+  private final TimeSource timeSource;
 
-  public EngineFactory(Scheduler scheduler, ObjectStore store, Network network, Metrics metrics) {
+  public EngineFactory(
+      Scheduler scheduler,
+      ObjectStore store,
+      Network network,
+      Metrics metrics,
+      Duration maxClockSkew) {
     this.scheduler = scheduler;
     this.store = new StoreMonitor(store, scheduler);
     this.network = network;
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);
     interceptor = InvocationInterceptor.create(scheduler, store, metrics);
-    clock = new ExecutionClock(scheduler, store::getClockMillis);
+    timeSource = new TimeSource(scheduler, store::getClockMillis, maxClockSkew);
+    metrics.setGauge("clock_skew_millis", timeSource::getSkewMillis);
+    scheduler.execute(
+        () ->
+            timeSource.startPolling(
+                () -> store.get(GetRequest.of(ObjectNames.CLOCK), unused -> {})));
   }
 
-  ExecutionClock getClock() {
-    return clock;
+  TimeSource getTimeSource() {
+    return timeSource;
   }
 
   /** Returns that of the engine. The caller starts its quarantine. */
@@ -48,7 +61,7 @@ public final class EngineFactory {
   }
 
   public Membership createMembership(MembershipSettings settings) {
-    return new GossipMembership(scheduler, network, store, metrics, settings);
+    return new GossipMembership(scheduler, network, store, timeSource, metrics, settings);
   }
 
   /**
@@ -69,12 +82,13 @@ public final class EngineFactory {
             interceptor,
             metrics,
             handlerExecutors,
-            clock,
+            timeSource,
             memory,
             execution.withFeatureLevel(store::getFeatureLevel));
-    var engine = new LogEngine(scheduler, store, membership, runner, metrics, settings, memory);
+    var engine =
+        new LogEngine(scheduler, store, timeSource, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
-    engine.getClusterClock().setCommandClock(clock::getMillis);
+
     return engine;
   }
 }

@@ -23,5 +23,6 @@ public record ReplicaSettings(
     Duration commandTimeout,
     Duration standbyDuration,
     Duration maxViewDelay,
+    Duration maxClockSkew,
     ExecutionSettings execution,
     EngineSettings engine) {}

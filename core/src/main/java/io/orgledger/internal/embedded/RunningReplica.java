@@ -16,17 +16,15 @@ import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.LogEngine;
-import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.PendingFutures;
 import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.peer.MembershipSettings;
-import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.time.TimeSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +69,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   private final StoreWorker storeWorker;
   private final QuarantineRecorder quarantine;
   private final Watchdog watchdog;
-  final ExecutionClock clock;
+  final TimeSource timeSource;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -101,7 +99,12 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
           new AdapterOpener(() -> environment.openAdapters(loop, metrics, memory))
               .waitForAdapters(settings, closeRequest);
       var factory =
-          new EngineFactory(adapters.scheduler(), adapters.store(), adapters.network(), metrics);
+          new EngineFactory(
+              adapters.scheduler(),
+              adapters.store(),
+              adapters.network(),
+              metrics,
+              settings.maxClockSkew());
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
               .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos());
@@ -116,7 +119,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
               memory);
       engine.setFirstRound(firstRound);
       interceptor = factory.getInterceptor();
-      clock = factory.getClock();
+      timeSource = factory.getTimeSource();
       quarantine =
           new QuarantineRecorder(
               settings.name(), loop, interceptor.quarantine(), adapters.openSeparateStore());
@@ -138,13 +141,15 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
             memory.getAccount("store_scans", MemoryBudget.Priority.BACKGROUND));
     storeReader =
         new DirectStoreReader(
-            new StoreWorkers(List.of(storeWorker), () -> {}), interceptor, clock::getMillis);
+            new StoreWorkers(List.of(storeWorker), () -> {}),
+            interceptor,
+            () -> timeSource.readTime().earliestMillis());
   }
 
   /** Blocks until the engine serves. */
   void start(Duration timeout) {
     loop.execute(watchdog::start);
-    loop.execute(this::startClock);
+
     loop.execute(() -> quarantine.loadTable(this::startEngine));
     if (!waitUntilDone(started, timeout)) {
       throw new OrgledgerException(
@@ -179,16 +184,6 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
             new UnmarkedImportScan(markers).continueScan();
           }
         });
-  }
-
-  private void startClock() {
-    var clusterClock = engine.getClusterClock();
-    clock.setPeerClock(clusterClock::isConfirmedByPeer);
-    clock.startPolling(clusterClock::getSteadyMillis, this::refreshStoreClock);
-  }
-
-  private void refreshStoreClock() {
-    adapters.store().get(GetRequest.of(ObjectNames.CLOCK), unused -> {});
   }
 
   /** Returns null if the replica is ready. Callable from any thread. */

@@ -34,7 +34,7 @@ import io.orgledger.internal.store.StoreScheduler.Priority;
 import io.orgledger.internal.stream.SlotScan;
 import io.orgledger.internal.stream.StreamPeers;
 import io.orgledger.internal.stream.StreamService;
-import io.orgledger.internal.time.ClusterClock;
+import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.transfer.TransferCoordinator;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +122,7 @@ public final class LogEngine implements Engine {
   public LogEngine(
       Scheduler scheduler,
       ObjectStore store,
+      TimeSource timeSource,
       Membership membership,
       OperationRunner runner,
       Metrics metrics,
@@ -152,6 +153,7 @@ public final class LogEngine implements Engine {
     stateStore =
         new PagedStateStore(
             scheduler,
+            timeSource,
             new StoreClient(stores.getStore(Priority.PAGE_READ), scheduler, isRunning),
             new StoreClient(stores.getStore(Priority.BACKGROUND), scheduler, isRunning),
             metrics,
@@ -192,10 +194,6 @@ public final class LogEngine implements Engine {
                 () -> firstRound.getAsLong(),
                 metrics,
                 memory);
-  }
-
-  public ClusterClock getClusterClock() {
-    return stateStore.getClock();
   }
 
   /** See {@link OperationRunner.Deliveries#listKeysAwaitingHandler}. */

@@ -14,6 +14,8 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.time.TimeInterval;
+import io.orgledger.internal.time.TimeSource;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -26,7 +28,7 @@ public final class ApplicationRunner implements OperationRunner {
   private final DueWorkRunner dueWork;
   private final OutboxDispatcher dispatcher;
   private final InvocationInterceptor interceptor;
-  private final ExecutionClock clock;
+  private final TimeSource timeSource;
 
   /**
    * Creates a runner. {@link Scheduler#execute} must be callable from the threads on which outbox
@@ -40,11 +42,11 @@ public final class ApplicationRunner implements OperationRunner {
       InvocationInterceptor interceptor,
       Metrics metrics,
       Supplier<Executor> handlerExecutors,
-      ExecutionClock clock,
+      TimeSource timeSource,
       MemoryBudget memory,
       ExecutionSettings settings) {
     this.interceptor = interceptor;
-    this.clock = clock;
+    this.timeSource = timeSource;
     var commands =
         new OperationTable<StateTransaction>(
             scheduler, interceptor, metrics, settings.slowCommandNanos());
@@ -55,7 +57,7 @@ public final class ApplicationRunner implements OperationRunner {
     var timers =
         new TimerRunner(
             commands,
-            new CatchUpLimiter(scheduler, clock::getStoreMillis, application.getCommands()),
+            new CatchUpLimiter(scheduler, timeSource::getStoreMillis, application.getCommands()),
             unsupportedWork,
             metrics);
     var outboxes =
@@ -79,7 +81,7 @@ public final class ApplicationRunner implements OperationRunner {
     addCommand(commands, outboxes.renewCommand);
     requests =
         new RequestRunner(
-            clock,
+            timeSource,
             settings.cluster(),
             commands,
             queries,
@@ -87,7 +89,7 @@ public final class ApplicationRunner implements OperationRunner {
     dueWork =
         new DueWorkRunner(
             scheduler,
-            clock,
+            timeSource,
             settings.cluster(),
             new TimerSelector(commands),
             timers,
@@ -101,8 +103,8 @@ public final class ApplicationRunner implements OperationRunner {
   }
 
   @Override
-  public long getTimeMillis() {
-    return clock.getMillis();
+  public TimeInterval readTime() {
+    return timeSource.readTime();
   }
 
   @Override

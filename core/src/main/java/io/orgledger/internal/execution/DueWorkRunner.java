@@ -10,13 +10,15 @@ import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.time.TimeInterval;
+import io.orgledger.internal.time.TimeSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Selects what a key's due time stands for: a timer, an outbox attempt, or a delay to restart. */
 final class DueWorkRunner {
   private final Scheduler scheduler;
-  private final ExecutionClock clock;
+  private final TimeSource timeSource;
   private final ClusterStatus cluster;
   private final TimerSelector selector;
   private final TimerRunner timers;
@@ -25,14 +27,14 @@ final class DueWorkRunner {
 
   DueWorkRunner(
       Scheduler scheduler,
-      ExecutionClock clock,
+      TimeSource timeSource,
       ClusterStatus cluster,
       TimerSelector selector,
       TimerRunner timers,
       OutboxTransitions outboxes,
       OutboxDispatcher dispatcher) {
     this.scheduler = scheduler;
-    this.clock = clock;
+    this.timeSource = timeSource;
     this.cluster = cluster;
     this.selector = selector;
     this.timers = timers;
@@ -41,28 +43,22 @@ final class DueWorkRunner {
   }
 
   Outcome fireEarliest(String key, long round, KeyState state, PagePins pins) {
-    if (!clock.isConfirmed()) {
+    TimeInterval time = timeSource.readTime();
+    if (!time.isBounded()) {
       return createIdleOutcome(round, state);
     }
-    long readingMillis = clock.getMillis();
-    long timerLimitMillis = clock.getTimerLimitMillis();
-    boolean exceedsClockSkew = clock.exceedsClockSkew(readingMillis);
-    long nowMillis = exceedsClockSkew ? timerLimitMillis : readingMillis;
-    var transaction = new StateTransaction(key, state, pins, nowMillis, cluster);
+    long nowMillis = time.earliestMillis();
+    var transaction = new StateTransaction(key, state, pins, time, cluster);
 
     boolean paused = transaction.isPaused();
     EntryOverlay overlay = transaction.overlay;
     TimerSelector.Selection selection =
         paused ? TimerSelector.Selection.NONE : selector.selectTimer(transaction);
     Position timer = selection.timer();
-    if (timer != null && timer.millis() > timerLimitMillis) {
-      timer = null;
-    }
+
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
     boolean awaitsPermit = false;
-    // A disputed time of a first attempt would lengthen or shorten the entry's maximum age.
-    boolean maySend = !paused && !exceedsClockSkew;
-    for (Front front : maySend ? OutboxQueues.listFronts(overlay) : List.<Front>of()) {
+    for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
       Position due = front.position();
       // An earlier timer gets only half of the turns, or a catch-up would send none of its
       // messages.
@@ -84,7 +80,7 @@ final class DueWorkRunner {
           ? createSavedOutcome(round, state, null)
           : Outcomes.PAGE_MISS;
     }
-    if (!exceedsClockSkew && restartLatestDelay(transaction, state)) {
+    if (restartLatestDelay(transaction, state)) {
       return createSavedOutcome(round, state, null);
     }
     if (selection.lastWaitingTimer() != null) {
@@ -109,8 +105,7 @@ final class DueWorkRunner {
   /** Returns the action that calls the handler, or null if the write starts no attempt. */
   private @Nullable Runnable startAttempt(
       StateTransaction transaction, String id, StoredOutboxEntry entry, long round) {
-    OutboxTransitions.Attempt attempt =
-        outboxes.startAttempt(transaction, id, entry, round, clock.getLatestMillis());
+    OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, id, entry, round);
     if (attempt == null) {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;
@@ -124,9 +119,12 @@ final class DueWorkRunner {
         Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()).build(), afterSave);
   }
 
-  /** Applies one write that restarts a delay, or returns false if none starts in the future. */
+  /**
+   * Applies one write that restarts a delay, or returns false if none starts in the future of both
+   * clocks. A restart by a clock that is behind would end the delay early.
+   */
   private boolean restartLatestDelay(StateTransaction transaction, KeyState state) {
-    long nowMillis = transaction.nowMillis;
+    long nowMillis = transaction.time.latestMillis();
     if (!Delays.isInFuture(state.getDelayStartMillis(), nowMillis)) {
       return false;
     }

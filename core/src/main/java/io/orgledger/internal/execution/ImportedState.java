@@ -28,6 +28,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateEntry;
 import io.orgledger.internal.state.StateImage;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.time.TimeInterval;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -115,7 +116,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
         key,
         emptyState,
         new PagePins(),
-        nowMillis,
+        TimeInterval.ofInstant(nowMillis),
         new ClusterStatus(() -> false, () -> featureLevel));
     this.requests = requests;
     this.oldRequests = oldRequests;

@@ -5,6 +5,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.time.TimeInterval;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ public interface OperationRunner {
    */
   Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
 
-  /** Returns the epoch time by which timers are due. It may jump in either direction. */
-  long getTimeMillis();
+  /** Returns the time by which timers are due. It may jump in either direction. */
+  TimeInterval readTime();
 
   Deliveries getDeliveries();
 

@@ -103,17 +103,9 @@ final class OutboxTransitions {
     return adjusted.build();
   }
 
-  /**
-   * Applies one write for the due entry {@code stored}. Returns null if that starts no attempt.
-   *
-   * @param latestMillis the latest time that any clock shows
-   */
+  /** Applies one write for the due entry {@code stored}. Returns null if that starts no attempt. */
   @Nullable Attempt startAttempt(
-      StateTransaction transaction,
-      String id,
-      StoredOutboxEntry stored,
-      long round,
-      long latestMillis) {
+      StateTransaction transaction, String id, StoredOutboxEntry stored, long round) {
     long nowMillis = transaction.nowMillis;
     StoredOutboxEntry.Builder entry = Delays.adjustToClock(stored, nowMillis);
     OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(stored));
@@ -148,7 +140,7 @@ final class OutboxTransitions {
       applyEntry(transaction, id, entry);
       parkedCount.increment();
       return null;
-    } else if (Delays.getAgeMillis(entry, latestMillis) >= maxAgeMillis) {
+    } else if (Delays.getAgeMillis(entry, transaction.time.latestMillis()) >= maxAgeMillis) {
       entry.setLastError("not sent: the clock of the holder or the store is past the maximum age");
       applyEntry(transaction, id, Delays.startDelay(entry, nowMillis, CLOCK_CONFLICT_DELAY_MILLIS));
       return null;
@@ -174,7 +166,7 @@ final class OutboxTransitions {
 
   private Empty renewAttempt(Transaction publicTransaction, AttemptReport report) {
     var transaction = (StateTransaction) publicTransaction;
-    long nowMillis = transaction.nowMillis;
+    long nowMillis = transaction.readTimeMillis();
     StoredOutboxEntry stored = findEntry(transaction, report);
     if (stored == null
         || stored.getAttemptCount() != report.getAttempt()
@@ -221,7 +213,7 @@ final class OutboxTransitions {
     OutboxBinding<?, ?> binding = getBinding(entry);
     if (report.hasError()) {
       StoredOutboxEntry.Builder failed =
-          Delays.adjustToClock(entry, transaction.nowMillis).setLastError(report.getError());
+          Delays.adjustToClock(entry, transaction.readTimeMillis()).setLastError(report.getError());
       if (!report.getAbandoned()) {
         failed.setAttemptDeadlineMillis(failed.getEarlierDeadlineMillis());
       }

@@ -15,8 +15,11 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.time.TimeInterval;
+import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.tree.WriteTooLargeException;
 import java.util.LinkedHashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -26,7 +29,7 @@ import java.util.Set;
 final class RequestRunner {
   private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
 
-  private final ExecutionClock clock;
+  private final TimeSource timeSource;
   private final ClusterStatus cluster;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
@@ -34,13 +37,15 @@ final class RequestRunner {
   private final AppliedSubmissions submissions =
       new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
 
+  private record Trial(boolean hasReadTime, boolean isRejected) {}
+
   RequestRunner(
-      ExecutionClock clock,
+      TimeSource timeSource,
       ClusterStatus cluster,
       OperationTable<StateTransaction> commands,
       OperationTable<StateReader> queries,
       RenamedCommands renamedCommands) {
-    this.clock = clock;
+    this.timeSource = timeSource;
     this.cluster = cluster;
     this.commands = commands;
     this.queries = queries;
@@ -48,14 +53,18 @@ final class RequestRunner {
   }
 
   Outcome runWrite(String key, long round, KeyState state, Request request, PagePins pins) {
-    long nowMillis = clock.getMillis();
+    TimeInterval time = timeSource.readTime();
+    long nowMillis = time.earliestMillis();
     // The id comes first, so that a holder without the command still recognizes a retry.
     RequestLookup lookup;
     try {
       lookup = state.findRequest(request, nowMillis, pins);
+      if (lookup instanceof RequestLookup.OutsideWindow && time.getWidthMillis() > 0) {
+        nowMillis = time.latestMillis();
+        lookup = state.findRequest(request, nowMillis, pins);
+      }
     } catch (PageMissException e) {
-      recordCommandMisses(
-          new StateTransaction(key, state, pins, nowMillis, cluster), request, pins);
+      recordCommandMisses(new StateTransaction(key, state, pins, time, cluster), request, pins);
       if (pins.getRequiredBytes() <= pins.getLimitBytes()) {
         return Outcomes.PAGE_MISS;
       }
@@ -115,13 +124,13 @@ final class RequestRunner {
           "the id was saved over 24 hours ago by the holder's or an exporter's time, which the cluster's clock has not confirmed yet");
     }
     if (lookup instanceof RequestLookup.OutsideWindow outside
-        && isInWindowByOtherClock(state, request, pins)) {
+        && wasInWindowBeforeJump(state, request, pins)) {
       return Outcomes.createError(
           Status.STATUS_UNAVAILABLE,
           round,
           state,
           ErrorCodes.UNAVAILABLE,
-          outside.reason() + ", but the clocks disagree or have just jumped");
+          outside.reason() + ", but the clocks have just jumped");
     }
     if (lookup instanceof RequestLookup.OutsideWindow outside) {
       throw new RejectedException(
@@ -134,18 +143,18 @@ final class RequestRunner {
         ? Outcomes.createUnsupported(round, state, request)
         : applyRequest(
             command,
-            new StateTransaction(key, state, pins, nowMillis, cluster),
+            new StateTransaction(key, state, pins, time, cluster),
             state,
             round,
             request,
             pins);
   }
 
-  private boolean isInWindowByOtherClock(KeyState state, Request request, PagePins pins) {
-    return clock
-        .streamConflictingTimes()
-        .mapToObj(millis -> state.findRequest(request, millis, pins))
-        .anyMatch(lookup -> !(lookup instanceof RequestLookup.OutsideWindow));
+  private boolean wasInWindowBeforeJump(KeyState state, Request request, PagePins pins) {
+    OptionalLong millis = timeSource.findTimeBeforeJump();
+    return millis.isPresent()
+        && !(state.findRequest(request, millis.getAsLong(), pins)
+            instanceof RequestLookup.OutsideWindow);
   }
 
   /** Returns the hashes that {@code request} has under the names of its command. */
@@ -175,13 +184,10 @@ final class RequestRunner {
     ByteString result;
     boolean rejected = false;
     try {
-      if (readsDisputedTime(command, transaction, state, request, pins)) {
-        return Outcomes.createError(
-            Status.STATUS_UNAVAILABLE,
-            round,
-            state,
-            ErrorCodes.UNAVAILABLE,
-            "this write depends on the time, and the store's clock is over a minute ahead of the holder's");
+      TimeInterval time = transaction.time;
+      if (!time.isBounded()
+          && runTrial(command, transaction.restartTransaction(pins), request, pins).hasReadTime()) {
+        return createSkewError(round, state, time);
       }
       result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
     } catch (WriteRefusedException e) {
@@ -200,11 +206,20 @@ final class RequestRunner {
           ErrorCodes.LIMIT_EXCEEDED,
           e.getMessage());
     } catch (RejectedException e) {
+      if (transaction.hasReadTime() && transaction.time.getWidthMillis() > 0) {
+        var latest = TimeInterval.ofInstant(transaction.time.latestMillis());
+        var trial = new StateTransaction(transaction.getKey(), state, pins, latest, cluster);
+        if (!runTrial(command, trial, request, pins).isRejected()) {
+          return pins.hasMisses()
+              ? Outcomes.PAGE_MISS
+              : createSkewError(round, state, transaction.time);
+        }
+      }
       // Nobody retries the library's own requests after a rejection.
       if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
         throw e;
       }
-      result = SavedRejections.applyRejection(state, request, e, transaction.nowMillis);
+      result = SavedRejections.applyRejection(state, request, e, transaction.time.latestMillis());
       rejected = true;
     }
     if (result == null) {
@@ -215,26 +230,33 @@ final class RequestRunner {
         Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
   }
 
-  /** While the time is disputed, runs the command without applying it, to see if it reads that. */
-  private boolean readsDisputedTime(
+  /** Runs the command without applying it. After a page miss, both results are false. */
+  private static Trial runTrial(
       MonitoredOperation<StateTransaction> command,
       StateTransaction transaction,
-      KeyState state,
       Request request,
       PagePins pins) {
-    long nowMillis = transaction.nowMillis;
-    if (!clock.exceedsClockSkew(nowMillis) || command.isReserved()) {
-      return false;
-    }
-    var trial = new StateTransaction(transaction.getKey(), state, pins, nowMillis, cluster);
     try {
-      // After a page miss, the run that follows is not applied either.
-      return command.run(trial, request.getInput(), pins) != null && trial.hasReadTime();
+      boolean isComplete = command.run(transaction, request.getInput(), pins) != null;
+      return new Trial(isComplete && transaction.hasReadTime(), /* isRejected= */ false);
     } catch (RejectedException e) {
-      return trial.hasReadTime();
+      return new Trial(transaction.hasReadTime(), /* isRejected= */ true);
     } finally {
-      trial.close();
+      transaction.close();
     }
+  }
+
+  private static Outcome createSkewError(long round, KeyState state, TimeInterval time) {
+    String cause =
+        time.getWidthMillis() == 0
+            ? "the store has not confirmed the holder's clock since a pause"
+            : "the holder's clock and the store's differ by " + time.getWidthMillis() + " ms";
+    return Outcomes.createError(
+        Status.STATUS_UNAVAILABLE,
+        round,
+        state,
+        ErrorCodes.UNAVAILABLE,
+        "this write depends on the time, and " + cause);
   }
 
   /** Runs a command for its page misses only, so that a cold key loads in one round of reads. */
@@ -255,7 +277,7 @@ final class RequestRunner {
     if (query == null) {
       return Outcomes.createUnsupported(round, state, request);
     }
-    var view = new StateReader(key, state, pins, clock.getMillis());
+    var view = new StateReader(key, state, pins, timeSource.readTime().earliestMillis());
     try {
       ByteString result = query.run(view, request.getInput(), pins);
       if (result == null) {

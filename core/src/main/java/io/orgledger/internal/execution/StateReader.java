@@ -65,8 +65,13 @@ public class StateReader implements StateView {
 
   @Override
   public Instant getTime() {
+    return Instant.ofEpochMilli(readTimeMillis());
+  }
+
+  /** Returns {@link #nowMillis}, and records that this run depends on the time. */
+  final long readTimeMillis() {
     hasReadTime = true;
-    return Instant.ofEpochMilli(nowMillis);
+    return nowMillis;
   }
 
   final boolean hasReadTime() {

@@ -22,6 +22,7 @@ import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.time.TimeInterval;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
 class StateTransaction extends StateReader implements Transaction {
+  final TimeInterval time;
   private final KeyState state;
   private final ClusterStatus cluster;
   private final FeatureLevel featureLevel;
@@ -40,8 +42,9 @@ class StateTransaction extends StateReader implements Transaction {
   private long earliestSetTimerMillis = Long.MAX_VALUE;
 
   StateTransaction(
-      String key, KeyState state, PagePins pins, long nowMillis, ClusterStatus cluster) {
-    super(key, state, pins, nowMillis);
+      String key, KeyState state, PagePins pins, TimeInterval time, ClusterStatus cluster) {
+    super(key, state, pins, time.earliestMillis());
+    this.time = time;
     this.state = state;
     this.cluster = cluster;
     featureLevel = cluster.featureLevel().get();
@@ -90,6 +93,8 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void clearKey() {
+    // The erasure stores its time.
+    readTimeMillis();
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
     boolean hasRestorePause = StoredNames.RESTORE_PAUSE.equals(overlay.get(StoredNames.PAUSED));
     LedgerCounters counters = LedgerCounters.findCounters(this);
@@ -113,12 +118,14 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public <I> void setTimerAfter(String id, Duration delay, Command<I, ?> command, I input) {
-    Timer timer = createTimer(prepareTimerId(id), getTime().plus(delay), command, input);
+    // From the earliest time, the correction of a clock that is behind would shorten the delay.
+    Instant start = getTime().plusMillis(time.getWidthMillis());
+    Timer timer = createTimer(prepareTimerId(id), start.plus(delay), command, input);
     putTimer(
         timer.id(),
         DueRecords.encodeTimer(timer).toBuilder()
             .setRelative(true)
-            .setDelayStartMillis(DueRecords.toQueueMillis(nowMillis))
+            .setDelayStartMillis(DueRecords.toQueueMillis(start.toEpochMilli()))
             .build());
   }
 
@@ -224,7 +231,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   private boolean retryOutboxItems(List<Item<StoredOutboxEntry>> items) {
     for (Item<StoredOutboxEntry> item : items) {
-      putStoredOutboxEntry(item.storedId(), Delays.retryEntry(item.value(), nowMillis));
+      putStoredOutboxEntry(item.storedId(), Delays.retryEntry(item.value(), readTimeMillis()));
     }
     return !items.isEmpty();
   }
@@ -327,7 +334,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   /** Returns a transaction on the same state and time, without the changes of this one. */
   final StateTransaction restartTransaction(PagePins pins) {
-    return new StateTransaction(getKey(), state, pins, nowMillis, cluster);
+    return new StateTransaction(getKey(), state, pins, time, cluster);
   }
 
   /**
@@ -344,7 +351,7 @@ class StateTransaction extends StateReader implements Transaction {
       throw new RejectedException(ErrorCodes.LIMIT_EXCEEDED, violation);
     }
     pins.checkWriteAdmitted(mutations, result);
-    state.applyWrite(mutations, requests, nowMillis, nextDueMillis);
+    state.applyWrite(mutations, requests, time.latestMillis(), nextDueMillis);
     state.setDelayStartMillis(delayStartMillis);
   }
 

@@ -11,9 +11,11 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.ProbeRequest;
 import io.orgledger.internal.proto.ProbeResult;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreMonitor;
 import io.orgledger.internal.store.StoreProbe;
+import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the shard works but one of its objects keeps failing, the next trials probe that name. They
  * also compare a body that fills a packet, if its {@link BackgroundProbes own probe} fails.
+ *
+ * <p>A skewed clock needs no trial; {@link ClockCheck} judges it.
  */
 public final class HealthCheck {
   /** The time for a peer to answer, and the least time for this replica's own probe. */
@@ -88,6 +92,7 @@ public final class HealthCheck {
   private final PeerLinks links;
   private final LocalHealthSignals healthSignals;
   private final StallPredictor stalls;
+  private final ClockCheck clockCheck;
   private final Metrics.Counter trialCount;
   private final BackgroundProbes backgroundProbes;
 
@@ -115,6 +120,7 @@ public final class HealthCheck {
       PeerLinks links,
       LocalHealthSignals healthSignals,
       StallPredictor stalls,
+      TimeSource timeSource,
       Metrics metrics) {
     this.clock = clock;
     this.random = random;
@@ -125,13 +131,14 @@ public final class HealthCheck {
     this.links = links;
     this.healthSignals = healthSignals;
     this.stalls = stalls;
+    clockCheck = new ClockCheck(clock, timeSource, overlay, links);
     backgroundProbes = new BackgroundProbes(clock, random, store, retryingStore);
     trialCount = metrics.getCounter("health_trials_total");
   }
 
   /** Returns why a peer would do better, or null if none would. */
   public @Nullable String getFault() {
-    return fault;
+    return fault != null ? fault : clockCheck.findFault();
   }
 
   /** Returns a lasting symptom that no peer is known to lack, or null. */
@@ -140,7 +147,20 @@ public final class HealthCheck {
             && undecidedComparisonCount >= LASTING_SYMPTOM_COMPARISON_COUNT
             && clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS
         ? lastSymptom + ", and no peer does better"
-        : null;
+        : clockCheck.findSharedSymptom();
+  }
+
+  /** Returns whether this replica could take the keys of a peer whose clock is skewed. */
+  public boolean offersPreciseClock() {
+    return store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)
+        && canTakeKeys()
+        && clockCheck.isPrecise();
+  }
+
+  private boolean canTakeKeys() {
+    return getFault() == null
+        && localMember.getMember().state().compareTo(Member.State.JOINED) <= 0
+        && !healthSignals.hasSilentShard(0);
   }
 
   /** Returns the peer that won the latest trial, or null. */
@@ -155,6 +175,7 @@ public final class HealthCheck {
 
   public void onTick() {
     backgroundProbes.onTick();
+    clockCheck.onTick();
     if (healthSignals.isCommitStalled()) {
       lastImpairmentTick = clock.getTick();
     }
@@ -312,9 +333,7 @@ public final class HealthCheck {
     boolean isImpaired =
         clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS || healthSignals.hasRecentPause();
     // Two replicas that have each lost another shard must not yield to each other.
-    if (fault != null
-        || localMember.getMember().state().compareTo(Member.State.JOINED) > 0
-        || healthSignals.hasSilentShard(0)
+    if (!canTakeKeys()
         || (isImpaired && !request.getShardSilent())
         || Integer.compareUnsigned(request.getShardIndex(), store.getShardCount()) >= 0) {
       return;

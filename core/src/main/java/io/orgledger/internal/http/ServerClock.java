@@ -1,5 +1,6 @@
 package io.orgledger.internal.http;
 
+import static io.orgledger.internal.time.TimeSource.TOLERANCE_MILLIS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,9 +17,6 @@ public final class ServerClock {
   private static final long MAX_PRECISE_ROUND_TRIP_NANOS = SECONDS.toNanos(2);
 
   private static final long MAX_ROUND_TRIP_NANOS = SECONDS.toNanos(50);
-
-  /** Covers the rounding of a date, and the skew between two correct clocks. */
-  private static final long TOLERANCE_MILLIS = 5_000;
 
   private volatile @Nullable Sample latest;
 

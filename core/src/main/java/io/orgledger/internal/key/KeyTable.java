@@ -338,7 +338,7 @@ public final class KeyTable {
 
   /** Returns the epoch time by which timers fire, which can differ from the wall clock. */
   public long getTimeMillis() {
-    return timers.getWallMillis();
+    return timers.getLatestMillis();
   }
 
   /** Returns why a request may not start a round here, or null if it may. */

@@ -25,6 +25,7 @@ import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.time.TimeSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,6 +116,7 @@ final class NoTakeoverReads {
     uncachedStates =
         new PagedStateStore(
             scheduler,
+            new TimeSource(scheduler, store::getClockMillis),
             store,
             store,
             new Metrics(),

@@ -161,7 +161,7 @@ final class TimerQueue {
       keysAwaitingPermit.remove(held.getKey(), held);
     }
     if (!backlog.isEmpty() && backlog.containsKey(held)) {
-      if (dueMillis != 0 && dueMillis <= getWallMillis()) {
+      if (dueMillis != 0 && dueMillis <= getEarliestMillis()) {
         return;
       }
       backlog.remove(held);
@@ -169,7 +169,7 @@ final class TimerQueue {
     if (dueMillis == held.queuedDueMillis || suspendedKeys.contains(held)) {
       return;
     }
-    long nowMillis = getWallMillis();
+    long nowMillis = getEarliestMillis();
     if (dueMillis == 0 || dueMillis > nowMillis) {
       moveKey(held, dueMillis);
     } else if (held.queuedDueMillis == 0 || held.queuedDueMillis > nowMillis) {
@@ -188,7 +188,7 @@ final class TimerQueue {
 
   private boolean hasDelayInFuture(HeldKey held) {
     long startMillis = held.getListing().getDelayStartMillis();
-    return startMillis != 0 && Delays.isInFuture(startMillis, getWallMillis());
+    return startMillis != 0 && Delays.isInFuture(startMillis, getLatestMillis());
   }
 
   private void watchDelay(HeldKey held) {
@@ -229,7 +229,7 @@ final class TimerQueue {
     if (queue.isEmpty() && !hasWaitingKeys && delayedKeys.isEmpty()) {
       return;
     }
-    long nowMillis = getWallMillis();
+    long nowMillis = getEarliestMillis();
     long queuedMillis =
         queue.isEmpty() ? nowMillis + MAX_SLEEP_MILLIS : queue.first().queuedDueMillis;
     long dueMillis = hasWaitingKeys ? nowMillis : queuedMillis;
@@ -254,7 +254,7 @@ final class TimerQueue {
 
   private void runTurn() {
     queueKeysWithDelayInFuture();
-    long nowMillis = getWallMillis();
+    long nowMillis = getEarliestMillis();
     if (nowMillis < latestOverdueMillis) {
       // The wall clock has moved back, and would delay the overdue keys by as much.
       latestOverdueMillis = nowMillis;
@@ -325,7 +325,7 @@ final class TimerQueue {
 
   /** Reads the clock again, since a key that has just fired is queued at the current time. */
   private @Nullable HeldKey pollQueue() {
-    return queue.isEmpty() || queue.first().queuedDueMillis > getWallMillis()
+    return queue.isEmpty() || queue.first().queuedDueMillis > getEarliestMillis()
         ? null
         : removeKey(queue.first());
   }
@@ -379,7 +379,7 @@ final class TimerQueue {
   private void fireTimer(HeldKey held, PagePins pins, Reservation memory) {
     KeyState state = held.getListing().getState();
     long dueMillis = getDueMillis(held);
-    if (dueMillis == 0 || dueMillis > getWallMillis()) {
+    if (dueMillis == 0 || dueMillis > getEarliestMillis()) {
       updateKey(held);
     } else if (checkpointer.isBackpressured(held)) {
       suspendKey(held, RETRY_MILLIS);
@@ -398,7 +398,7 @@ final class TimerQueue {
           return;
         }
       } else if (outcome instanceof OperationRunner.AwaitsRelease awaitsRelease) {
-        latestOverdueMillis = Math.max(latestOverdueMillis, getWallMillis());
+        latestOverdueMillis = Math.max(latestOverdueMillis, getEarliestMillis());
         moveKey(held, awaitsRelease.retryMillis());
       } else if (outcome instanceof OperationRunner.AwaitsPermit awaitsPermit) {
         keysAwaitingPermit.put(held.getKey(), held);
@@ -427,7 +427,7 @@ final class TimerQueue {
     if (pageBytes == 0
         || pageBytes > LOAD_RESERVATION_BYTES
         || dueMillis == 0
-        || dueMillis > getWallMillis()
+        || dueMillis > getEarliestMillis()
         || !memory.tryResize(pageBytes)) {
       return false;
     }
@@ -503,7 +503,11 @@ final class TimerQueue {
     scheduler.schedule(MILLISECONDS.toNanos(delayMillis), lifetime.bindTask(task));
   }
 
-  long getWallMillis() {
-    return runner.getTimeMillis();
+  long getLatestMillis() {
+    return runner.readTime().latestMillis();
+  }
+
+  private long getEarliestMillis() {
+    return runner.readTime().earliestMillis();
   }
 }

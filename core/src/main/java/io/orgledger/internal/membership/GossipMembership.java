@@ -29,6 +29,7 @@ import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.SealRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -124,6 +125,7 @@ public final class GossipMembership implements Membership {
       Scheduler processScheduler,
       Network network,
       StoreMonitor store,
+      TimeSource timeSource,
       Metrics metrics,
       MembershipSettings settings) {
     this.network = network;
@@ -170,6 +172,7 @@ public final class GossipMembership implements Membership {
             links,
             healthSignals,
             stalls,
+            timeSource,
             metrics);
     receiver =
         new MessageReceiver(

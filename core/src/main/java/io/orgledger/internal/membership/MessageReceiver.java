@@ -150,6 +150,7 @@ final class MessageReceiver implements Network.Listener {
         .setWrongProcess(
             !isOwnLog(targetLogId) || (isOpeningOverdue && targetLogId == openingLogId))
         .setStoreLost(health.expectsFault())
+        .setPreciseClock(health.offersPreciseClock())
         .setSealWaitExtensionMillis(stalls.getSealWaitExtensionMillis())
         .setTableDigest(table.getDigest());
   }

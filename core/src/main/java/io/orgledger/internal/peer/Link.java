@@ -52,6 +52,7 @@ public final class Link {
   boolean directRefused;
 
   public boolean storeLost;
+  public boolean hasPreciseClock;
   public long sealWaitExtensionTicks;
 
   Link(long logId, String address, long firstSequence) {

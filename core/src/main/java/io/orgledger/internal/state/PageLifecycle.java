@@ -14,6 +14,8 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.requestid.IdCompactor;
 import io.orgledger.internal.requestid.MergePermits;
+import io.orgledger.internal.time.TimeInterval;
+import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ final class PageLifecycle {
 
   private final String key;
   private final Scheduler scheduler;
+  private final TimeSource timeSource;
   private final PageStore pages;
   private final StateSettings settings;
   private final IdCompactor compactor;
@@ -51,12 +54,14 @@ final class PageLifecycle {
   PageLifecycle(
       String key,
       Scheduler scheduler,
+      TimeSource timeSource,
       PageStore pages,
       StateSettings settings,
       MergePermits mergePermits,
       Metrics.Counter collisionCount) {
     this.key = key;
     this.scheduler = scheduler;
+    this.timeSource = timeSource;
     this.pages = pages;
     this.settings = settings;
     this.collisionCount = collisionCount;
@@ -110,10 +115,9 @@ final class PageLifecycle {
             compactor::listUnpublishedPages,
             collected -> {
               ErasureMark.Builder completed = erasure.getCompleted().toBuilder();
-              if (collected) {
-                completed
-                    .setVersion(erasedVersion)
-                    .setTimeMillis(pages.getClock().getCommandMillis());
+              TimeInterval time = timeSource.readTime();
+              if (collected && time.isBounded()) {
+                completed.setVersion(erasedVersion).setTimeMillis(time.latestMillis());
               } else {
                 erasure.setPurgedVersion(0);
               }

@@ -21,6 +21,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.time.ClusterClock;
+import io.orgledger.internal.time.TimeSource;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -32,6 +33,7 @@ public final class PagedStateStore implements StateStore {
   private static final long STANDALONE_LOAD_BYTES = 128 << 20;
 
   private final Scheduler scheduler;
+  private final TimeSource timeSource;
   private final StateSettings settings;
   private final PageStore pages;
   private final MergePermits mergePermits;
@@ -46,6 +48,7 @@ public final class PagedStateStore implements StateStore {
       StateSettings settings) {
     this(
         scheduler,
+        new TimeSource(scheduler, foreground::getClockMillis),
         foreground,
         background,
         metrics,
@@ -64,6 +67,7 @@ public final class PagedStateStore implements StateStore {
    */
   public PagedStateStore(
       Scheduler scheduler,
+      TimeSource timeSource,
       StoreClient foreground,
       StoreClient background,
       Metrics metrics,
@@ -71,6 +75,7 @@ public final class PagedStateStore implements StateStore {
       MemoryBudget memory,
       String accountName) {
     this.scheduler = scheduler;
+    this.timeSource = timeSource;
     this.settings = settings;
     pages =
         new PageStore(
@@ -143,7 +148,8 @@ public final class PagedStateStore implements StateStore {
   }
 
   private PageLifecycle createLifecycle(String key) {
-    return new PageLifecycle(key, scheduler, pages, settings, mergePermits, collisionCount);
+    return new PageLifecycle(
+        key, scheduler, timeSource, pages, settings, mergePermits, collisionCount);
   }
 
   @Override

@@ -15,7 +15,6 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Superseded;
 import io.orgledger.internal.store.StoreClient.Swapped;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,17 +33,11 @@ public final class ClusterClock {
   /** Bounds the effect of a jump of the monotonic clock, below the slack of the windows. */
   private static final long MAX_ELAPSED_MILLIS = MINUTES.toMillis(3);
 
-  /** Above the error of a {@code Date} header. */
-  private static final long TOLERANCE_MILLIS = 5_000;
-
   private final Scheduler scheduler;
   private final StoreClient store;
   private long pollIntervalNanos;
-  private LongSupplier commandClock;
-  private @Nullable Reading latest;
 
-  /** The reading before {@link #latest}, if another replica has written that. */
-  private @Nullable Reading previous;
+  private @Nullable Reading latest;
 
   /** A version of the object, which was computed at or before {@code nanos}. */
   private record Reading(ClockRecord record, String etag, long nanos) {}
@@ -62,16 +55,6 @@ public final class ClusterClock {
   public ClusterClock(Scheduler scheduler, StoreClient store) {
     this.scheduler = scheduler;
     this.store = store;
-    commandClock = scheduler::getWallMillis;
-  }
-
-  /** {@code commandClock} returns the epoch time that commands get. */
-  public void setCommandClock(LongSupplier commandClock) {
-    this.commandClock = commandClock;
-  }
-
-  public long getCommandMillis() {
-    return commandClock.getAsLong();
   }
 
   /** Reads and advances the object while the store client is active. Until then no id expires. */
@@ -143,33 +126,6 @@ public final class ClusterClock {
     return readTime().earliestMillis();
   }
 
-  /**
-   * Returns the object's time in epoch milliseconds, or 0 until it is read. It lags after a stop.
-   */
-  public long getSteadyMillis() {
-    return latest == null
-        ? 0
-        : StepFilteredTime.getMillis(
-            latest.record().getRecent(), getElapsedMillis(latest), getStoreMillis());
-  }
-
-  /**
-   * Returns whether {@code millis} can be the current epoch time by a peer whose clocks agreed.
-   * Only an update between two readings counts, since any other may be from before a stop.
-   */
-  public boolean isConfirmedByPeer(long millis) {
-    if (latest == null || previous == null || latest.record().getAgreedMillis() == 0) {
-      return false;
-    }
-    long ageMillis = millis - latest.record().getAgreedMillis();
-    return ageMillis >= getElapsedMillis(latest) - TOLERANCE_MILLIS
-        && ageMillis <= getElapsedMillis(previous) + TOLERANCE_MILLIS;
-  }
-
-  private boolean areClocksInAgreement() {
-    return Math.abs(getStoreMillis() - scheduler.getWallMillis()) <= TOLERANCE_MILLIS;
-  }
-
   /** The wall clock replaces the clock of a store that sends no {@code Date} header. */
   private long getStoreMillis() {
     long storeMillis = store.getClockMillis();
@@ -181,10 +137,7 @@ public final class ClusterClock {
         MAX_ELAPSED_MILLIS, NANOSECONDS.toMillis(scheduler.getNanos() - reading.nanos()));
   }
 
-  /**
-   * Only a replica that finds the object unchanged advances it: normally its last writer. One whose
-   * clocks disagree first leaves a peer the time to do so.
-   */
+  /** Only a replica that finds the object unchanged advances it: normally its last writer. */
   private void pollObject() {
     store.get(
         GetRequest.of(ObjectNames.CLOCK),
@@ -197,10 +150,8 @@ public final class ClusterClock {
             resetTimeAfterRollback();
           } else if (!latest.etag().equals(found.etag())) {
             adoptObject(found);
-          } else if (areClocksInAgreement() || getElapsedMillis(latest) >= MAX_ELAPSED_MILLIS) {
-            putRecord(advanceRecord(latest), found.etag());
           } else {
-            scheduler.schedule(pollIntervalNanos, this::pollObject);
+            putRecord(advanceRecord(latest), found.etag());
           }
         });
   }
@@ -261,11 +212,8 @@ public final class ClusterClock {
 
   private void putRecord(ClockRecord.Builder builder, @Nullable String expectedEtag) {
     long nanos = scheduler.getNanos();
-    ClockRecord record =
-        builder
-            .setAgreedMillis(areClocksInAgreement() ? getStoreMillis() : 0)
-            .setNonce(scheduler.getRandom().nextLong())
-            .build();
+    ClockRecord record = builder.setNonce(scheduler.getRandom().nextLong()).build();
+
     store.compareAndSwap(
         ObjectNames.CLOCK,
         ObjectFormat.CLOCK.encode(record),
@@ -273,7 +221,7 @@ public final class ClusterClock {
         /* hedgeDelayNanos= */ 0,
         result -> {
           if (result instanceof Swapped swapped) {
-            previous = null;
+
             latest = new Reading(record, swapped.etag(), nanos);
             scheduler.schedule(pollIntervalNanos, this::pollObject);
           } else {
@@ -292,7 +240,7 @@ public final class ClusterClock {
       if (found != null) {
         ClockRecord record =
             ObjectFormat.CLOCK.decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser());
-        previous = latest;
+
         latest = new Reading(record, found.etag(), scheduler.getNanos());
       }
     } catch (CorruptObjectException e) {

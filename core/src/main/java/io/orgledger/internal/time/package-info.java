@@ -1,2 +1,4 @@
-/** The cluster's clock, which decides when request ids expire. */
+/**
+ * The time of commands and timers, and the cluster's clock, which decides when request ids expire.
+ */
 package io.orgledger.internal.time;

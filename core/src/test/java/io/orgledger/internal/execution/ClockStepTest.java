@@ -8,6 +8,8 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.WriteResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -226,8 +228,59 @@ class ClockStepTest {
         transaction ->
             transaction.setTimer("job", transaction.getTime(), EVERY_MINUTE, Empty.INSTANCE));
     fixture.storeClockMillis = fixture.getTime().plus(Duration.ofMinutes(499)).toEpochMilli();
-    stepAndFire(DAY);
+    stepAndFire(Duration.ofMinutes(510));
     assertThat(readRunCount()).isEqualTo(500);
+  }
+
+  @Test
+  void neitherSendsNorParksAnEntryThatIsTooOldOnlyAtTheEndOfTheInterval() {
+    stepBothClocksAndFire(Duration.ZERO);
+    enqueueNotice();
+    fixture.fireDueTimers();
+    fixture.storeClockMillis += Duration.ofMinutes(20 * 60 + 5).toMillis();
+
+    stepAndFire(Duration.ofMinutes(20 * 60 - 5));
+
+    assertThat(attemptCount).isEqualTo(1);
+    assertThat(findNotice().isParked()).isFalse();
+  }
+
+  @Test
+  void rejectsByTheTimeOnlyIfBothClocksDo() {
+    Instant start = fixture.getTime();
+    fixture.storeClockMillis = start.minusSeconds(600).toEpochMilli();
+
+    assertThat(tryWriteNotBefore(start).status()).isEqualTo(WriteResult.Status.UNAVAILABLE);
+    assertThat(tryWriteNotBefore(start.plusSeconds(1)).status())
+        .isEqualTo(WriteResult.Status.REJECTED);
+  }
+
+  private WriteResult<Empty> tryWriteNotBefore(Instant time) {
+    return fixture.tryWrite(
+        transaction -> {
+          if (transaction.getTime().isBefore(time)) {
+            throw new RejectedException("too_early", "the time is before " + time);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARelativeDelayWhenAClockThatWasBehindIsCorrected(boolean isBehindAtTheStart) {
+    stepBothClocksAndFire(Duration.ZERO);
+    Duration skew = Duration.ofMinutes(10);
+    fixture.stepClock(isBehindAtTheStart ? skew.negated() : Duration.ZERO);
+    fixture.write(
+        transaction ->
+            transaction.setTimerAfter("relative", Duration.ofSeconds(60), COUNT, Empty.INSTANCE));
+    stepAndFire(isBehindAtTheStart ? Duration.ZERO : skew.negated());
+    fixture.tryFireTimer();
+
+    stepAndFire(skew);
+    advanceBothClocksAndFire(Duration.ofSeconds(59));
+    assertThat(readRunCount()).isZero();
+    advanceBothClocksAndFire(SECOND);
+    assertThat(readRunCount()).isEqualTo(1);
   }
 
   @Test
@@ -247,22 +300,24 @@ class ClockStepTest {
   }
 
   @Test
-  void retriesAnEntryThatWasFirstSentWhileTheWallClockWasBehind() {
+  void startsAndRetriesAnEntryOnceAWallClockThatWasBehindIsCorrected() {
     stepBothClocksAndFire(Duration.ZERO);
-    fixture.stepClock(DAY.negated());
     enqueueNotice();
+    fixture.stepClock(DAY.negated());
     fixture.fireDueTimers();
+    assertThat(attemptCount).isZero();
 
-    fixture.stepClock(DAY);
+    stepAndFire(DAY);
     advanceBothClocksAndFire(Duration.ofMinutes(1));
 
     assertThat(attemptCount).isEqualTo(2);
   }
 
-  @Test
-  void startsNoAttemptWhileTheStoreIsAheadSinceTheStart() {
+  @ParameterizedTest
+  @ValueSource(ints = {901, 36_000, -901, -36_000})
+  void startsNoAttemptBeyondTheMaxSkew(int storeSeconds) {
     enqueueNotice();
-    fixture.storeClockMillis = fixture.getTime().plus(Duration.ofHours(10)).toEpochMilli();
+    fixture.storeClockMillis = fixture.getTime().plusSeconds(storeSeconds).toEpochMilli();
 
     fixture.fireDueTimers();
     assertThat(attemptCount).isZero();
@@ -272,15 +327,15 @@ class ClockStepTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {45, -36_000})
-  void startsAttemptAtTheTimeOfAStoreThatIsNotOverAMinuteAhead(int storeSeconds) {
-    Instant storeTime = fixture.getTime().plusSeconds(storeSeconds);
-    fixture.storeClockMillis = storeTime.toEpochMilli();
+  @ValueSource(ints = {45, 900, -45, -900})
+  void startsAttemptAtTheEarlierTimeWithinTheMaxSkew(int storeSeconds) {
+    fixture.storeClockMillis = fixture.getTime().plusSeconds(storeSeconds).toEpochMilli();
     enqueueNotice();
 
     fixture.fireTimer();
 
-    assertThat(findNotice().firstAttemptTime()).isEqualTo(storeTime);
+    assertThat(findNotice().firstAttemptTime())
+        .isEqualTo(fixture.getTime().plusSeconds(Math.min(0, storeSeconds)));
   }
 
   @Test

@@ -32,6 +32,7 @@ import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.time.TimeSource;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -120,7 +121,7 @@ final class RunnerFixture implements Scheduler {
             interceptor,
             metrics,
             () -> Runnable::run,
-            new ExecutionClock(this, () -> storeClockMillis),
+            new TimeSource(this, () -> storeClockMillis),
             memory,
             settings);
     Response unavailable =
@@ -172,8 +173,9 @@ final class RunnerFixture implements Scheduler {
   /** Fires and saves what is due, as the engine does, and returns the number of writes. */
   int fireDueTimers() {
     int count = 0;
-    while (Delays.isInFuture(state.getDelayStartMillis(), getWallMillis())
-        || (state.getNextDueMillis() != 0 && state.getNextDueMillis() <= getWallMillis())) {
+    while (Delays.isInFuture(state.getDelayStartMillis(), runner.readTime().latestMillis())
+        || (state.getNextDueMillis() != 0
+            && state.getNextDueMillis() <= runner.readTime().earliestMillis())) {
       if (!(tryFireTimer() instanceof Completed completed)
           || completed.response().getStatus() != Response.Status.STATUS_SAVED) {
         break;

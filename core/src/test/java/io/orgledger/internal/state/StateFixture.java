@@ -28,6 +28,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.time.TimeSource;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,7 +87,15 @@ public final class StateFixture implements Scheduler {
 
   PagedStateStore createStore(MemoryBudget memory) {
     StoreClient client = new StoreClient(new DelayedStore(), this, () -> true);
-    return new PagedStateStore(this, client, client, metrics, settings, memory, "pinned_pages");
+    return new PagedStateStore(
+        this,
+        new TimeSource(this, client::getClockMillis),
+        client,
+        client,
+        metrics,
+        settings,
+        memory,
+        "pinned_pages");
   }
 
   /** Returns the store of a new replica that maintains the cluster's clock. */

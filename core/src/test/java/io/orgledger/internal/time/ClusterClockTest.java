@@ -122,26 +122,11 @@ class ClusterClockTest {
     var other = new StateFixture(1, StateSettings.TINY);
     other.storeMillis += 600_000;
 
-    assertThat(other.startReplica().getClock().getSteadyMillis()).isEqualTo(other.getWallMillis());
-  }
+    long startMillis = other.wallMillis;
+    ClusterClock clock = other.startReplica().getClock();
+    other.wallMillis = other.storeMillis;
 
-  @Test
-  void confirmsTimeOnlyAfterAPeerWithAgreeingClocksHasWritten() {
-    List<ClusterClock> clocks = List.of(replica.getClock(), fixture.startReplica().getClock());
-    assertThat(clocks).noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis));
-
-    fixture.runReplicas(Duration.ofMinutes(1));
-    assertThat(clocks)
-        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis + 70_000))
-        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis - 10_000))
-        .filteredOn(clock -> clock.isConfirmedByPeer(fixture.wallMillis))
-        .hasSize(1);
-
-    fixture.storeMillis += 600_000;
-    fixture.runReplicas(Duration.ofMinutes(4));
-    assertThat(clocks)
-        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.wallMillis))
-        .noneMatch(clock -> clock.isConfirmedByPeer(fixture.storeMillis));
+    assertThat(clock.getExpiryMillis()).isEqualTo(startMillis);
   }
 
   @Test

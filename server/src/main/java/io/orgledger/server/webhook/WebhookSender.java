@@ -140,7 +140,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
             () -> resolver.apply(vertx, host), System::nanoTime, ADDRESS_LIFETIME.toNanos());
   }
 
-  /** {@code correctionMillis} returns the replica's time minus that of the wall clock. */
+  /** {@code correctionMillis} returns the store's time minus that of the wall clock. */
   public void setClockCorrection(LongSupplier correctionMillis) {
     clockCorrectionMillis = correctionMillis;
   }

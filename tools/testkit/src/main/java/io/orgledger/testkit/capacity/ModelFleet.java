@@ -11,6 +11,7 @@ import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.time.TimeSource;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.testkit.bench.KeyHistory;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -52,7 +53,13 @@ final class ModelFleet {
   private static Node startNode(SimulatedProcess process, EngineSettings settings) {
     String name = process.getAddress();
     Metrics metrics = new Metrics();
-    var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
+    var factory =
+        new EngineFactory(
+            process,
+            process.getStore(),
+            process.getNetwork(),
+            metrics,
+            TimeSource.DEFAULT_MAX_SKEW);
     Engine engine =
         factory.createEngine(
             factory.createMembership(MembershipSettings.of(name, name)),

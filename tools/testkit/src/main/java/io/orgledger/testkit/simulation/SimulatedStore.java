@@ -64,6 +64,7 @@ public final class SimulatedStore {
   private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
   private LatencyModel latency = LatencyModel.S3_STANDARD;
 
+  private long clockOffsetMillis;
   private int shardCount = 1;
   private LimitEnforcer limiter = new LimitEnforcer(ServiceLimits.NONE, 0);
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
@@ -72,6 +73,12 @@ public final class SimulatedStore {
   SimulatedStore(SimulatedWorld world, RandomGenerator random) {
     this.world = world;
     this.random = random;
+  }
+
+  /** Steps the clock of the store's responses, and no other. */
+  public void jumpClock(Duration offset) {
+    world.traceEvent(() -> "the store's clock jumps by " + offset);
+    clockOffsetMillis += offset.toMillis();
   }
 
   /** Returns the live contents, which a test may inspect or damage. */
@@ -326,7 +333,7 @@ public final class SimulatedStore {
 
     @Override
     public long getClockMillis() {
-      return world.getWallMillis();
+      return world.getWallMillis() + clockOffsetMillis;
     }
 
     @Override

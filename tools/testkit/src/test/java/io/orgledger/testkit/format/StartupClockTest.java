@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Writes at a replica that starts while its clock and the store's are 10 minutes apart. */
+/** Writes at a replica that starts while its clock and the store's disagree. */
 class StartupClockTest {
-  private static final Duration OFFSET = Duration.ofMinutes(10);
+  private static final Duration OFFSET = Duration.ofMinutes(16);
 
   private final GoldenBucket bucket = new GoldenBucket(1);
   private SimulatedReplica replica = bucket.startReplica("a", ClusterSettings.DEFAULT);
@@ -48,12 +48,27 @@ class StartupClockTest {
         .isEqualTo(Status.STATUS_SAVED);
   }
 
-  @Test
-  void acceptsJobWhileTheWallClockIsAhead() {
+  @ParameterizedTest
+  @CsvSource({"0, 10", "10, -10", "0, -10"})
+  void acceptsJobWithinTheMaxSkew(int stopMinutes, int wallMinutes) {
     assertThat(putJob("first", "existing", 5)).isEqualTo(Status.STATUS_SAVED);
-    restartReplica(Duration.ZERO, OFFSET);
+    restartReplica(Duration.ofMinutes(stopMinutes), Duration.ofMinutes(wallMinutes));
 
     assertThat(putJob("second", "new", 5)).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -1", "3, -1", "0, 1", "3, 1"})
+  void refusesInvoiceUntilTheClockOfTheStoreIsCorrected(int stopDays, int storeDays) {
+    replica.getProcess().crash();
+    bucket.world.getStore().jumpClock(Duration.ofDays(storeDays));
+    restartReplica(Duration.ofDays(stopDays), Duration.ZERO);
+    var invoice = InvoiceRequest.newBuilder().setId("i").setCurrency("USD").build();
+
+    assertThat(submitWrite("invoice", Invoices.CREATE, invoice))
+        .isEqualTo(Status.STATUS_UNAVAILABLE);
+    bucket.world.getStore().jumpClock(Duration.ofDays(-storeDays));
+    assertThat(submitWrite("invoice", Invoices.CREATE, invoice)).isEqualTo(Status.STATUS_SAVED);
   }
 
   private void restartReplica(Duration stopDuration, Duration wallOffset) {

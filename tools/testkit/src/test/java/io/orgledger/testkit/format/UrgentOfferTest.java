@@ -51,9 +51,11 @@ class UrgentOfferTest {
       var write = Write.of("org-" + index, RequestId.of("id"), SET_TIMER, dueMillis);
       bucket.submitRequest(replicas.get(0), Messages.encodeWrite(write));
     }
-    replicas.get(survivorIndex).getProcess().jumpClock(Duration.ofHours(-1));
+
     bucket.world.runFor(
         Duration.ofMillis(dueMillis - bucket.world.getWallMillis()).minusSeconds(5));
+    // After a longer skew, the survivor would give up its log.
+    replicas.get(survivorIndex).getProcess().jumpClock(Duration.ofHours(-1));
     List<Offer> offers = new ArrayList<>();
     bucket
         .world

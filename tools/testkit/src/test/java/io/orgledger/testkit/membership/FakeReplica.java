@@ -22,6 +22,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
 import io.orgledger.internal.store.StoreMonitor;
 import io.orgledger.internal.stream.SlotScan;
+import io.orgledger.internal.time.TimeSource;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,7 +57,14 @@ final class FakeReplica implements Membership.Host {
     name = settings.name();
     var store = new StoreMonitor(process.getStore(), process);
     storeClient = new StoreClient(store, process, () -> true);
-    membership = new GossipMembership(process, network, store, metrics, settings);
+    membership =
+        new GossipMembership(
+            process,
+            network,
+            store,
+            new TimeSource(process, store::getClockMillis),
+            metrics,
+            settings);
     membership.start(this);
   }
 

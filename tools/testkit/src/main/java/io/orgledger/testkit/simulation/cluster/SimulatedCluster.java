@@ -23,6 +23,7 @@ import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Action;
+import io.orgledger.testkit.simulation.model.ClockAudit;
 import io.orgledger.testkit.simulation.model.ErasureCheck;
 import io.orgledger.testkit.simulation.model.ReferenceModel;
 import io.orgledger.testkit.simulation.model.SimulatedApplication;
@@ -80,9 +81,10 @@ public final class SimulatedCluster {
     model = new ReferenceModel(audit);
     erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);
     world.getStore().addObserver(erasures);
-    application = new SimulatedApplication(model);
+
     blockingCommands = new BlockingCommands(world);
     readerProcess = world.startProcess(READER_ADDRESS);
+    application = createApplication(readerProcess);
     reader =
         new SimulatedReader(
             readerProcess, audit, application.createDefinitions(this::deliverMessage));
@@ -153,11 +155,15 @@ public final class SimulatedCluster {
             interceptor ->
                 Application.newBuilder()
                     .addAll(blockingCommands.createDefinitions(process, interceptor))
-                    .addAll(application.createDefinitions(this::deliverMessage))
+                    .addAll(createApplication(process).createDefinitions(this::deliverMessage))
                     .addAll(otherDefinitions)
                     .build());
     replicas.add(replica);
     return replica;
+  }
+
+  private SimulatedApplication createApplication(SimulatedProcess process) {
+    return new SimulatedApplication(model, new ClockAudit(world, process));
   }
 
   /** Returns every replica that was ever started. */

@@ -4,7 +4,6 @@ import io.orgledger.api.Application;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.execution.ApplicationRunner;
-import io.orgledger.internal.execution.ExecutionClock;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.execution.Messages;
@@ -23,6 +22,7 @@ import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.time.TimeSource;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 
@@ -51,7 +51,7 @@ final class SimulatedReader {
             InvocationInterceptor.create(process, process.getStore(), metrics),
             metrics,
             () -> process::execute,
-            new ExecutionClock(process, () -> 0),
+            new TimeSource(process, () -> 0),
             new MemoryBudget(Integer.MAX_VALUE),
             ExecutionSettings.DEFAULT);
   }

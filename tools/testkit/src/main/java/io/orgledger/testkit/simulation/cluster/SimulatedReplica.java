@@ -11,6 +11,7 @@ import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.ClientSession;
+import io.orgledger.internal.time.TimeSource;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -60,7 +61,13 @@ public final class SimulatedReplica {
     this.name = name;
     this.process = process;
     memory = new MemoryBudget(settings.engine().memoryBytes());
-    var factory = new EngineFactory(process, process.getStore(), process.getNetwork(), metrics);
+    var factory =
+        new EngineFactory(
+            process,
+            process.getStore(),
+            process.getNetwork(),
+            metrics,
+            TimeSource.DEFAULT_MAX_SKEW);
     membership =
         new FalsifiedMembership(
             factory.createMembership(

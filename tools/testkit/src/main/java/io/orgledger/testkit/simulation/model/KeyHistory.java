@@ -47,6 +47,9 @@ final class KeyHistory {
 
     @Nullable Execution savedChild;
 
+    /** Why the time of this execution forbids saving it, or null. */
+    @Nullable String clockViolation;
+
     Execution(
         @Nullable Execution parent,
         @Nullable Action action,
@@ -70,11 +73,18 @@ final class KeyHistory {
     executionsByDigest.put(0L, lastSaved);
   }
 
-  void addExecution(long parentDigest, long digest, long version, Action action) {
+  void addExecution(
+      long parentDigest,
+      long digest,
+      long version,
+      Action action,
+      @Nullable String clockViolation) {
     Execution parent = executionsByDigest.get(parentDigest);
     if (parent != null && !executionsByDigest.containsKey(digest)) {
       ModelState state = parent.state == null ? null : parent.state.apply(action);
-      executionsByDigest.put(digest, new Execution(parent, action, version, state));
+      var execution = new Execution(parent, action, version, state);
+      execution.clockViolation = clockViolation;
+      executionsByDigest.put(digest, execution);
     }
   }
 
@@ -219,6 +229,12 @@ final class KeyHistory {
 
   private void checkExecution(Execution node) {
     Action action = node.action;
+    check(
+        node.clockViolation == null,
+        "clocks: key=%s: version %d: %s",
+        key,
+        node.version,
+        node.clockViolation);
     check(
         node.version > lastSaved.maxObservedVersion,
         "promise 3: key=%s: version %d is used twice",

@@ -38,6 +38,7 @@ public final class SimulatedApplication {
           Duration.ofDays(1000));
 
   private final ReferenceModel model;
+  private final ClockAudit clockAudit;
   private final Command<Action, Observation> command;
   private final Query<Empty, Observation> query;
   private final Outbox<Message, Empty> outbox;
@@ -61,7 +62,8 @@ public final class SimulatedApplication {
     }
   }
 
-  public SimulatedApplication(ReferenceModel model) {
+  public SimulatedApplication(ReferenceModel model, ClockAudit clockAudit) {
+    this.clockAudit = clockAudit;
     this.model = model;
     command =
         Command.of("act", 1, Action.CODEC, Observation.CODEC, this::applyAction)
@@ -97,11 +99,13 @@ public final class SimulatedApplication {
   private Observation applyAction(Transaction transaction, Action action) {
     long version = transaction.getVersion();
     long parentDigest = transaction.getLong(DIGEST);
+    String clockViolation = clockAudit.findViolation(transaction, action);
     long digest =
         Hashing.komihash5_0()
             .hashStream()
             .putLong(parentDigest)
             .putLong(version)
+            .putBoolean(clockViolation == null)
             .putBytes(Action.CODEC.encode(action))
             .getAsLong();
     String entryName = ModelState.ENTRY_PREFIX + action.index();
@@ -126,7 +130,9 @@ public final class SimulatedApplication {
       case FIRE_TIMER, COMPLETE_DELIVERY -> {}
     }
     transaction.put(DIGEST, Codec.LONG, digest);
-    model.getHistory(transaction.getKey()).addExecution(parentDigest, digest, version, action);
+    model
+        .getHistory(transaction.getKey())
+        .addExecution(parentDigest, digest, version, action, clockViolation);
     return new Observation(
         version, digest, action.readsWholeState() ? computeChecksum(transaction) : 0);
   }

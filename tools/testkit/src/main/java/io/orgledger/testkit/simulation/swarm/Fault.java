@@ -23,6 +23,10 @@ enum Fault {
   CLOCK_JUMP,
   /** A jump of days, beyond the deduplication windows. */
   LARGE_CLOCK_JUMP,
+  /** A jump beyond the tolerance, within the maximum clock skew. */
+  CLOCK_SKEW,
+  /** The store's clock alone jumps, by seconds to months. */
+  STORE_CLOCK_JUMP,
   PARTITION,
   ONE_WAY_PARTITION,
   /** Each directed link is cut or not by itself, which includes bridges. */

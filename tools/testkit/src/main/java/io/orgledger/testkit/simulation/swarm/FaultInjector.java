@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Injects overlapping faults at random times, and undoes each after a random duration. */
@@ -127,9 +128,15 @@ final class FaultInjector {
       case DRAIN -> processes.drainReplica(target);
       case JOIN -> processes.startNewReplica();
       case DUPLICATE_NAME -> processes.startDuplicate(target);
-      case CLOCK_JUMP -> jumpClock(target.getProcess(), sampler.sampleMillis(10, 5000));
+      case CLOCK_JUMP -> jumpClock(target.getProcess()::jumpClock, sampler.sampleMillis(10, 5000));
       case LARGE_CLOCK_JUMP ->
-          jumpClock(target.getProcess(), Duration.ofHours(sampler.sampleMagnitude(1, 2000)));
+          jumpClock(
+              target.getProcess()::jumpClock, Duration.ofHours(sampler.sampleMagnitude(1, 2000)));
+      case CLOCK_SKEW ->
+          jumpClock(
+              target.getProcess()::jumpClock, Duration.ofSeconds(sampler.sampleMagnitude(6, 900)));
+      case STORE_CLOCK_JUMP ->
+          jumpClock(store::jumpClock, Duration.ofSeconds(sampler.sampleMagnitude(6, 7_200_000)));
       case PARTITION, ONE_WAY_PARTITION, RANDOM_LINK_CUTS -> cutLinks(fault);
       case ISOLATION -> isolateReplica(target);
       case MESSAGE_FAULTS -> injectMessageFaults();
@@ -196,10 +203,10 @@ final class FaultInjector {
     }
   }
 
-  private void jumpClock(SimulatedProcess process, Duration size) {
+  private void jumpClock(Consumer<Duration> clock, Duration size) {
     Duration offset = sampler.sampleBoolean(0.5) ? size : size.negated();
-    process.jumpClock(offset);
-    scheduleUndo(() -> process.jumpClock(offset.negated()));
+    clock.accept(offset);
+    scheduleUndo(() -> clock.accept(offset.negated()));
   }
 
   private List<String> getAddresses() {

@@ -7,6 +7,8 @@ import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +24,7 @@ class ClockStepScenarioTest {
   @ValueSource(booleans = {false, true})
   void firesTimerAfterItsDelayWhenClockReturns(boolean stepsAllClocks) {
     setTimerWithClockAhead(stepsAllClocks);
-    stepClocks(stepsAllClocks, Duration.ofDays(-1));
+    stepClocks(stepsAllClocks, getStep(stepsAllClocks).negated());
 
     scenario.world.runFor(Duration.ofMillis(2_900));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
@@ -35,7 +37,7 @@ class ClockStepScenarioTest {
   void firesTimerAtSuccessorWhoseClockIsRight(boolean stepsAllClocks) {
     setTimerWithClockAhead(stepsAllClocks);
     holder.getProcess().crash();
-    stepClocks(stepsAllClocks, Duration.ofDays(-1));
+    stepClocks(stepsAllClocks, getStep(stepsAllClocks).negated());
     scenario.startReplica("b");
 
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
@@ -64,16 +66,73 @@ class ClockStepScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {40, -40})
-  void savesEventAndFiresTimerOnTimeWhileWallClockIsWrong(int offsetDays) {
+  void savesEventAndFiresTimerOnceWallClockIsCorrected(int offsetDays) {
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
     holder.getProcess().jumpClock(Duration.ofDays(offsetDays));
     scenario.saveWrites(holder, 1);
 
-    scenario.world.runFor(Duration.ofSeconds(2));
+    scenario.world.runFor(Duration.ofSeconds(4));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
-    scenario.world.runFor(Duration.ofSeconds(2));
+    holder.getProcess().jumpClock(Duration.ofDays(-offsetDays));
+    scenario.world.runFor(Duration.ofSeconds(1));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, -8, 600, -600, 3_456_000, -3_456_000})
+  void firesTimerOnTimeAtPeerWhileWallClockIsWrong(int offsetSeconds) {
+    SimulatedReplica peer = scenario.startReplica("b");
+    scenario.saveWrite(
+        holder,
+        scenario.cluster.createWrite(Scenario.KEY, Action.Kind.SET_TIMER, 0, 10_000, false));
+    holder.getProcess().jumpClock(Duration.ofSeconds(offsetSeconds));
+
+    scenario.world.runFor(Duration.ofSeconds(9));
+    assertThat(scenario.audit.getSavedDueMillis(Scenario.KEY)).isPositive();
+    scenario.world.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.audit.getSavedDueMillis(Scenario.KEY)).isZero();
+    assertThat(peer.holdsKey(Scenario.KEY)).isTrue();
+    scenario.world.runFor(Duration.ofSeconds(30));
+    assertThat(holder.getEngine().findUnreadyReason()).contains("its clock is");
+    assertThat(holder.getMetric("seals_total")).isLessThanOrEqualTo(1);
+    scenario.saveWrite(
+        holder,
+        scenario.cluster.createWrite(Scenario.KEY, Action.Kind.SET_TIMER, 0, 10_000, false));
+
+    holder.getProcess().jumpClock(Duration.ofSeconds(-offsetSeconds));
+    scenario.waitUntil(() -> holder.isReady() && holder.holdsKey(Scenario.KEY));
+  }
+
+  @Test
+  void servesWithSkewedClockOnceItsPeerHasDied() {
+    SimulatedReplica peer = scenario.startReplica("b");
+    holder.getProcess().jumpClock(Duration.ofMinutes(10));
+    scenario.waitUntil(() -> !holder.isReady());
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    peer.getProcess().crash();
+
+    scenario.waitUntil(holder::isReady);
+    scenario.saveWrites(holder, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesNoKeysIfTheClockOfTheStoreIsWrong(boolean hasOneHostTheSameError) {
+    List<SimulatedReplica> replicas =
+        Stream.concat(Stream.of(holder), Stream.of("b", "c", "d", "e").map(scenario::startReplica))
+            .toList();
+    List<Long> logIds = replicas.stream().map(SimulatedReplica::getLogId).toList();
+
+    scenario.store.jumpClock(Duration.ofMinutes(10));
+    holder.getProcess().jumpClock(Duration.ofMinutes(hasOneHostTheSameError ? 10 : 0));
+    scenario.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(replicas)
+        .allMatch(SimulatedReplica::isReady)
+        .map(SimulatedReplica::getLogId)
+        .isEqualTo(logIds);
   }
 
   @ParameterizedTest
@@ -116,6 +175,11 @@ class ClockStepScenarioTest {
         .isPositive();
   }
 
+  /** Beyond the maximum skew, a step of one clock would make the write unavailable. */
+  private static Duration getStep(boolean stepsAllClocks) {
+    return stepsAllClocks ? Duration.ofDays(1) : Duration.ofMinutes(10);
+  }
+
   private void stepClocks(boolean stepsAllClocks, Duration offset) {
     if (stepsAllClocks) {
       scenario.world.advanceWallClocks(offset);
@@ -125,7 +189,7 @@ class ClockStepScenarioTest {
   }
 
   private void setTimerWithClockAhead(boolean stepsAllClocks) {
-    stepClocks(stepsAllClocks, Duration.ofDays(1));
+    stepClocks(stepsAllClocks, getStep(stepsAllClocks));
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
   }

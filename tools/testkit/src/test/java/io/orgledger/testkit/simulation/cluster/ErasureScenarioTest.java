@@ -391,7 +391,7 @@ class ErasureScenarioTest {
   @Test
   void datesCompletionCorrectlyWhileWallClockIsWrong() {
     spreadContent(ClusterSettings.TINY);
-    a.getProcess().jumpClock(Duration.ofHours(-2));
+    a.getProcess().jumpClock(Duration.ofMinutes(-10));
 
     erase(a);
     assertErasedInTime();

@@ -55,7 +55,7 @@ class TimerScenarioTest {
   @Test
   void firesTimerThatWasQueuedAsOverdueBeforeClockMovedBack() {
     scenario.saveWrite(replica, scenario.cluster.createWrite("key", Action.Kind.PUT, 0, 1, false));
-    replica.getProcess().jumpClock(Duration.ofHours(4));
+    scenario.world.advanceWallClocks(Duration.ofHours(4));
     // The write sets an overdue timer. The clock is corrected before the next turn.
     Call call =
         scenario.cluster.submitWrite(
@@ -63,7 +63,7 @@ class TimerScenarioTest {
             scenario.cluster.createWrite("key", Action.Kind.SET_TIMER, 1, -4 * HOUR_MILLIS, false),
             Scenario.TIMEOUT);
     scenario.world.runFor(Duration.ofMillis(1));
-    replica.getProcess().jumpClock(Duration.ofHours(-4));
+    scenario.world.advanceWallClocks(Duration.ofHours(-4));
     assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
     scenario.waitUntil(() -> countPending(List.of("key")) == 0);
   }

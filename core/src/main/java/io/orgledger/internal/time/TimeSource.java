@@ -1,0 +1,165 @@
+package io.orgledger.internal.time;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time of commands, timers and outbox attempts.
+ *
+ * <p>A replica has two clocks: its host's wall clock, and the store's {@code Date} header. Either
+ * clock may be wrong, and their readings do not show which one is. The time is therefore the {@link
+ * TimeInterval} between the two clocks, and each use takes the end at which an error is harmless.
+ * Clocks that agree within {@link #TOLERANCE_MILLIS} give the host's time, which is more precise.
+ *
+ * <p>While the store sends no date, its last date advances with the monotonic clock. See
+ * journal/decisions/time/clocks.md.
+ */
+public final class TimeSource {
+  /** The largest skew of two clocks that agree. It exceeds the error of a {@code Date} header. */
+  public static final long TOLERANCE_MILLIS = 5_000;
+
+  /** S3 and MinIO refuse the signed requests of a host whose clock has a larger skew. */
+  public static final Duration DEFAULT_MAX_SKEW = Duration.ofMinutes(15);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TimeSource.class);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** For how long a new date is requested after a step of a clock, or a gap between readings. */
+  private static final long REFRESH_MILLIS = 10_000;
+
+  private static final long RECENT_JUMP_MILLIS = MINUTES.toMillis(1);
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final Scheduler scheduler;
+  private final LongSupplier storeClock;
+  private final long maxSkewMillis;
+
+  // An offset is a clock's epoch time minus the monotonic time. It changes only in a step.
+  private long storeOffsetMillis = NEVER;
+  private long agreedOffsetMillis = NEVER;
+  private long offsetBeforeJumpMillis;
+
+  // Monotonic times.
+  private long lastReadingMillis;
+  private long refreshEndMillis = NEVER;
+  private long gapEndMillis = NEVER;
+  private long recentJumpEndMillis = NEVER;
+
+  private volatile long skewMillis;
+
+  /**
+   * Creates a source for one thread.
+   *
+   * @param storeClock returns the store's epoch milliseconds, or 0 without a recent date
+   * @param maxSkew the largest width of a {@linkplain TimeInterval#isBounded bounded} interval
+   */
+  public TimeSource(Scheduler scheduler, LongSupplier storeClock, Duration maxSkew) {
+    this.scheduler = scheduler;
+    this.storeClock = storeClock;
+    maxSkewMillis = maxSkew.toMillis();
+  }
+
+  /** Creates a source with the {@link #DEFAULT_MAX_SKEW}. */
+  public TimeSource(Scheduler scheduler, LongSupplier storeClock) {
+    this(scheduler, storeClock, DEFAULT_MAX_SKEW);
+  }
+
+  /**
+   * Reads the time periodically. After a step of the host's clock, the store's last date does not
+   * show whether the store has stepped too, so {@code requestDate} then sends any store request.
+   */
+  public void startPolling(Runnable requestDate) {
+    TimeInterval time = readTime();
+    if ((time.getWidthMillis() > 0 || !time.isBounded()) && lastReadingMillis < refreshEndMillis) {
+      requestDate.run();
+    }
+    scheduler.schedule(POLL_INTERVAL_NANOS, () -> startPolling(requestDate));
+  }
+
+  public TimeInterval readTime() {
+    long hostMillis = scheduler.getWallMillis();
+    long dateMillis = storeClock.getAsLong();
+    if ((dateMillis == 0 && storeOffsetMillis == NEVER) || scheduler.hasSimulatedWallClock()) {
+      return TimeInterval.ofInstant(hostMillis);
+    }
+    long monotonicMillis = NANOSECONDS.toMillis(scheduler.getNanos());
+    recordDate(dateMillis, monotonicMillis);
+    long storeMillis = storeOffsetMillis + monotonicMillis;
+    recordSkew(storeMillis - hostMillis, monotonicMillis);
+    boolean isAfterGap = monotonicMillis < gapEndMillis;
+    long widthMillis = Math.abs(storeMillis - hostMillis);
+    if (widthMillis <= TOLERANCE_MILLIS) {
+      recordAgreedOffset(hostMillis - monotonicMillis, monotonicMillis);
+      return new TimeInterval(hostMillis, hostMillis, !isAfterGap);
+    }
+    return new TimeInterval(
+        Math.min(hostMillis, storeMillis),
+        Math.max(hostMillis, storeMillis),
+        !isAfterGap && widthMillis <= maxSkewMillis);
+  }
+
+  /** Returns the store's time minus the host's at the latest reading, or 0. Thread-safe. */
+  public long getSkewMillis() {
+    return skewMillis;
+  }
+
+  /** Returns the store's epoch milliseconds, or 0 without a recent date. */
+  public long getStoreMillis() {
+    return storeClock.getAsLong();
+  }
+
+  /** Returns what the time would be without a jump of both clocks in the last minute, if any. */
+  public OptionalLong findTimeBeforeJump() {
+    long monotonicMillis = NANOSECONDS.toMillis(scheduler.getNanos());
+    return monotonicMillis < recentJumpEndMillis
+        ? OptionalLong.of(offsetBeforeJumpMillis + monotonicMillis)
+        : OptionalLong.empty();
+  }
+
+  /**
+   * A gap between readings is a pause of the process, or a jump of the host's wall and monotonic
+   * clocks. Only a new date distinguishes them, so the time is unbounded until that arrives.
+   */
+  private void recordDate(long dateMillis, long monotonicMillis) {
+    if (dateMillis != 0) {
+      storeOffsetMillis = dateMillis - monotonicMillis;
+      gapEndMillis = NEVER;
+    } else if (monotonicMillis - lastReadingMillis > REFRESH_MILLIS) {
+      gapEndMillis = monotonicMillis + REFRESH_MILLIS;
+      refreshEndMillis = gapEndMillis;
+    }
+    lastReadingMillis = monotonicMillis;
+  }
+
+  private void recordSkew(long newSkewMillis, long monotonicMillis) {
+    long previousMillis = skewMillis;
+    if (newSkewMillis == previousMillis) {
+      return;
+    }
+    skewMillis = newSkewMillis;
+    if (Math.abs(newSkewMillis - previousMillis) > TOLERANCE_MILLIS) {
+      refreshEndMillis = monotonicMillis + REFRESH_MILLIS;
+      LOGGER.warn(
+          "the store's time minus the host's has changed from {} ms to {} ms",
+          previousMillis,
+          newSkewMillis);
+    }
+  }
+
+  private void recordAgreedOffset(long offsetMillis, long monotonicMillis) {
+    if (agreedOffsetMillis != NEVER
+        && Math.abs(offsetMillis - agreedOffsetMillis) > TOLERANCE_MILLIS) {
+      offsetBeforeJumpMillis = agreedOffsetMillis;
+      recentJumpEndMillis = monotonicMillis + RECENT_JUMP_MILLIS;
+    }
+    agreedOffsetMillis = offsetMillis;
+  }
+}

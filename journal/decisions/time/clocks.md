@@ -1,0 +1,1 @@
+# The time is an interval
