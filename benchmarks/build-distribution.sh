@@ -24,13 +24,16 @@ distribution=$temporary/cli/target/orgledger
 
 # The classes that start a cluster stay those of the product, as does KeyGroups, which uses its
 # placement.
-testkit=$root/testkit/src/main/java/io/orgledger/testkit
-cli=$root/cli/src/main/java/io/orgledger/cli
-mapfile -t sources < <(find "$testkit"/{bench,load} "$root/emulator/src/main/java" -name '*.java' ! -name KeyGroups.java)
+testkit=$root/tools/testkit/src/main/java/io/orgledger/testkit
+mapfile -t sources < <(find "$testkit"/{bench,load} "$root/tools/emulator/src/main/java" -name '*.java' ! -name KeyGroups.java)
+commands=$temporary/benchmark-commands
+mkdir "$commands"
+cp "$root"/cli/src/main/java/io/orgledger/cli/tools/{Bench*,StoreCommand,{Generator,Key,Report,StoreLimit,Traffic,Workload}Options}.java "$commands"
+# Up to release 0.2.0, these commands were in the package cli.
+[ -d "$temporary/cli/src/main/java/io/orgledger/cli/tools" ] ||
+  sed -i 's/^package io.orgledger.cli.tools;/package io.orgledger.cli;/' "$commands"/*.java
 classes=$temporary/benchmark-classes
-javac -nowarn -proc:none -encoding UTF-8 -cp "$distribution/lib/*" -d "$classes" "${sources[@]}" \
-  "$cli"/Bench*.java "$cli"/StoreCommand.java \
-  "$cli"/{Generator,Key,Report,StoreLimit,Traffic,Workload}Options.java
+javac -nowarn -proc:none -encoding UTF-8 -cp "$distribution/lib/*" -d "$classes" "${sources[@]}" "$commands"/*.java
 jar -uf "$distribution"/lib/orgledger-emulator-*.jar -C "$classes" io/orgledger/emulator
 jar -uf "$distribution"/lib/orgledger-testkit-*.jar -C "$classes" io/orgledger/testkit
 jar -uf "$distribution/lib/orgledger.jar" -C "$classes" io/orgledger/cli
