@@ -7,7 +7,7 @@
 #
 # HOST_FILE has one host name per line, and MACHINE_INDEX counts its lines from 0. Generators come
 # first, then emulators, one-core replica machines, one-core spares, and last four-core machines
-# with four replicas each. docs/benchmarking.md has all variables.
+# with four replicas each. benchmarks/README.md has all variables.
 set -euo pipefail
 export LC_ALL=C.UTF-8
 

@@ -11,7 +11,7 @@ ENV PATH=/opt/orgledger:$PATH
 # The class archive shortens the start. It is valid only for this JVM and these paths.
 RUN orgledger create-class-archive
 # The JVM's default is a quarter of the container's memory.
-# With one core or a CPU limit of 1, also add -XX:TieredStopAtLevel=1 (docs/operations.md).
+# With one core or a CPU limit of 1, also add -XX:TieredStopAtLevel=1 (docs/sizing.md).
 ENV JAVA_OPTS=-XX:MaxRAMPercentage=50
 USER 10001:10001
 EXPOSE 7000 8080

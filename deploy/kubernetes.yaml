@@ -13,7 +13,9 @@ metadata:
     # EKS then sets AWS_ROLE_ARN and AWS_WEB_IDENTITY_TOKEN_FILE.
     eks.amazonaws.com/role-arn: arn:aws:iam::111122223333:role/orgledger
 ---
-# docs/operations.md calculates the duration of a rollout.
+# By calculation, a rollout has 10 waves of 48 s: 30 for scheduling and the image pull (assumed),
+# 6 for the start, 2 for the readiness probe and 10 for minReadySeconds. A wave takes 25 s more if
+# the next one must wait for the old pods to exit.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

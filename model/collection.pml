@@ -1,5 +1,5 @@
 /*
- * Safety model of deleting the segments of a stream that two logs share (docs/commit-stream.md, rules 16 to 18): collection by
+ * Safety model of deleting the segments of a stream that two logs share (docs/protocol.md, rules 16 to 18): collection by
  * the stream writer and by recoverers, racing with attachments, sealers and store readers.
  *
  * The writer that is being recovered may still be running. A segment put may be accepted again after its slot is

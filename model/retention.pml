@@ -1,5 +1,5 @@
 /*
- * Safety model of what an attached log may forget (docs/commit-stream.md; rules 6, 8, 9, 12, 13 and 17): runs that a
+ * Safety model of what an attached log may forget (docs/protocol.md; rules 6, 8, 9, 12, 13 and 17): runs that a
  * batch references, merges and their deletions, checkpoints, custody, and a reader that finds a changed root.
  *
  * One key moves from this log to a successor. Batches land in order, and a seal is one step; seal.pml and

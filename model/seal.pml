@@ -1,5 +1,5 @@
 /*
- * Safety model of sealing a log that is attached to a stream (docs/commit-stream.md, rules 10 and 13 to 17): two concurrent
+ * Safety model of sealing a log that is attached to a stream (docs/protocol.md, rules 10 and 13 to 17): two concurrent
  * sealers, a self-seal, lost responses, late puts, owner reads and "not applied" answers.
  *
  * Each d_step is one store request or one message. A put takes three steps: it starts, the store accepts it at any

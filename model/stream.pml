@@ -1,5 +1,5 @@
 /*
- * Safety model of the commit stream (docs/commit-stream.md): one log, one stream, any number of seal attempts and
+ * Safety model of the commit stream (docs/protocol.md): one log, one stream, any number of seal attempts and
  * one store reader. Each atomic step is one store request or one message. Interleaving models pauses, crashes
  * and partitions. A segment put that has started may land at any later time, and again after its slot is deleted.
  *

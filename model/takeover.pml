@@ -1,5 +1,5 @@
 /*
- * Safety model of one key that moves between two logs which share one stream (docs/commit-stream.md, rules 2, 3, 7, 8, 13, 17
+ * Safety model of one key that moves between two logs which share one stream (docs/protocol.md, rules 2, 3, 7, 8, 13, 17
  * and 19): release and takeover through the stream, runs, store reads, owner reads and the store's audit trail.
  *
  * Both logs are attached from the beginning, and a seal is one step; seal.pml justifies that. A batch has one record.

@@ -99,7 +99,7 @@ collected, and the machine budget ended before a second attempt. The same mistak
 
 ## Fifth series
 
-At a7c3233, 400 and then 1,000 replicas ran to the end, with exact totals. [Performance](../../docs/performance.md#separate-machines) has the figures.
+At a7c3233, 400 and then 1,000 replicas ran to the end, with exact totals. [Performance](releases-0.1-and-0.2.md#separate-machines) has the figures.
 
 - **The start time is now read after the sweep**, from a named pipe. Running the sweep by itself first had been the wrong remedy: each run has its own meter, so each sweep reads pages again.
   The sweep took 97 s at 400 replicas and 45 s at 1,000, so the 576 s remain unexplained.

@@ -480,7 +480,7 @@ alone is 22%. The protocol thread has 18%.
 
 ## Full cases at a7c3233
 
-[Performance](../../docs/performance.md#throughput) has every run. They ran one at a time on an otherwise idle machine.
+[Performance](releases-0.1-and-0.2.md#throughput) has every run. They ran one at a time on an otherwise idle machine.
 
 **The three-replica rates are 21 to 67% above those of 4210b54 in the median, but that is not evidence of a faster commit.** The
 two commits were not alternated, and the peers rose too: Pekko from about 33,000 to between 39,000 and 65,000. Its four

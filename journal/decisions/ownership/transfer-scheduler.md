@@ -54,7 +54,7 @@ a whole index on a saturated core. That was not isolated. The slowest machines s
 
 ## On 100 machines
 
-[Performance](../../../docs/performance.md) has the figures of dea4730. Its first run showed two things that the simulator had not:
+[Performance](../../measurements/releases-0.1-and-0.2.md) has the figures of dea4730. Its first run showed two things that the simulator had not:
 
 - **All 18 handoff writes over 750 ms were sent as a standby became a joiner.** Most were for keys that had just been drained to an earlier joiner. Their route did not hold them
   and forwarded them to the target, whose cold JVM read a head for the first time. Two functions are not enough when moves overlap, so `findNextHop` follows the

@@ -216,4 +216,4 @@ On 10 machines, four replicas each wrote a stream for at least two logs 12 s aft
 **Wrong guess.** I expected 40 MB to force the unloading of keys. The budget refused some fleet listings, but `state_loads_total` was 0 in the
 samples that I read, so no run of this test covers unloading. It needs a workload with large entries.
 
-The three runs at c953a63 in the [results](../../../docs/guarantees.md#results) had no violation either.
+The three runs at c953a63 in the [results](../../../acceptance/README.md#results) had no violation either.

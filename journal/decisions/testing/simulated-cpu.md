@@ -16,7 +16,7 @@ connection, request, message item and store request. Measuring the host's real C
 
 ## Calibration
 
-The real figures at 100 replicas are of c3e1efa, with 63 restarts 6 s apart. Those at 400, and those after faults, are from [scale.md](../../measurements/scale.md) and [performance.md](../../../docs/performance.md).
+The real figures at 100 replicas are of c3e1efa, with 63 restarts 6 s apart. Those at 400, and those after faults, are from [scale.md](../../measurements/scale.md) and [performance.md](../../measurements/releases-0.1-and-0.2.md).
 The simulated protocol is that of 1f1aecb, whose handoff is c3e1efa's.
 
 | Figure | 100, real | 100, simulated | 400, real | 400, simulated |

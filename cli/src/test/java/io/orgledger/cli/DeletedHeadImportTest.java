@@ -106,7 +106,7 @@ class DeletedHeadImportTest extends RestoreFixture {
         .isEqualTo(1);
   }
 
-  /** "A lost head" in docs/operations.md. */
+  /** "A lost head" in docs/recovery.md. */
   @Test
   void recoversAllWritesInNewLocation() throws Exception {
     source.startReplica();

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Step 4 of "Backup and restore" in docs/operations.md, with a provider that forgot its keys. */
+/** Step 4 of "Restore from an export" in docs/recovery.md, with a provider that forgot its keys. */
 @Timeout(120)
 class RestoreBillingTest extends RestoreFixture {
   /** Each organization is named after what happens to its job, or to itself, after the export. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The steps of "Backup and restore" in docs/operations.md. */
+/** The steps of "Restore from an export" in docs/recovery.md. */
 @Timeout(60)
 class RestoreProcedureTest extends RestoreFixture {
   private static final String ORG = "/v1/orgs/acme";

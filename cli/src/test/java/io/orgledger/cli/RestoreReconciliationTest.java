@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The pauses, declines and collections of "Backup and restore" in docs/operations.md. */
+/** The pauses, declines and collections of "Restore from an export" in docs/recovery.md. */
 @Timeout(60)
 class RestoreReconciliationTest extends RestoreFixture {
   /** Each has one invoice that is collecting in the backup, and is named after its history. */

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The imports and webhook runs in step 4 of "Backup and restore" in docs/operations.md. */
+/** The imports and webhook runs in step 4 of "Restore from an export" in docs/recovery.md. */
 @Timeout(60)
 class RestoreRepetitionTest extends RestoreFixture {
   private static final String ORG = "/v1/orgs/acme";

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Step 4 of "Backup and restore" in docs/operations.md, on one seeded history for each
+ * Step 4 of "Restore from an export" in docs/recovery.md, on one seeded history for each
  * organization. The restored cluster must equal its source, and must collect nothing again.
  */
 @Timeout(180)

@@ -1,6 +1,6 @@
 package io.orgledger.acceptance.check;
 
-/** What the checker verifies. {@code docs/guarantees.md} describes each. */
+/** What the checker verifies. {@code acceptance/README.md} describes each. */
 public enum Guarantee {
   NO_LOST_WRITE,
   ONE_HISTORY,

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** One tenant's bursts of requests, with sizes up to the limits of docs/http.md. */
+/** One tenant's bursts of requests, with sizes up to the limits of server/README.md. */
 record Bursts(SoakClient client, Totals totals, Set<String> dueJobIds) {
   private static final int MAX_BODY_BYTES = 10_000_000;
   private static final int MAX_VALUE_BYTES = (8 << 20) - 64;

@@ -17,7 +17,8 @@ import java.util.stream.LongStream;
 
 /**
  * Measures conditional puts against an emulator process, then kills it, times the restart and
- * verifies every object. Each connection runs a closed loop. docs/emulator.md lists the properties.
+ * verifies every object. Each connection runs a closed loop. tools/emulator/README.md lists the
+ * properties.
  */
 public final class PutBenchmark {
   private static final int CONNECTION_COUNT = Integer.getInteger("connections", 256);

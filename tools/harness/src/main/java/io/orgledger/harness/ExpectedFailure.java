@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a {@code @Test} that shows one of the README's known issues. The test runs. It is reported
+ * Marks a {@code @Test} that shows an entry of docs/known-issues.md. The test runs. It is reported
  * as skipped if it fails with {@link #message}, and as failed if it passes or fails otherwise.
  */
 @Target(ElementType.METHOD)

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the record format that all files share. docs/emulator.md specifies the layout. */
+/** Writes the record format that all files share. tools/emulator/README.md specifies the layout. */
 final class RecordWriter implements Closeable {
   static final int HEADER_BYTES = 49;
   static final byte FORMAT_VERSION = 1;

@@ -21,7 +21,7 @@ import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the figures of a run as a JSON document. {@code docs/benchmarking.md} defines them. */
+/** Computes the figures of a run as a JSON document. {@code benchmarks/README.md} defines them. */
 public final class Report {
   private static final List<String> REQUEST_KINDS = List.of("PUT", "GET", "HEAD", "LIST", "DELETE");
   private static final int RECOVERED_SECOND_COUNT = 3;

@@ -13,7 +13,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Prints the simulated figures of docs/membership.md. It runs only when named with -Dtest. */
+/**
+ * Prints the simulated figures of journal/measurements/features.md. It runs only when named with
+ * -Dtest.
+ */
 class MembershipBenchmark {
   private static final int STEADY_SECONDS = 20;
 

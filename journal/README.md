@@ -1,0 +1,148 @@
+# Journal
+
+The journal records why the system is as it is: each problem, the options with their numbers, and the wrong guesses. Its files use the class names, page names and figures of their time.
+[The manual](../README.md#documentation) describes the present.
+
+| Directory | Contents |
+| --- | --- |
+| [decisions/](decisions) | One file for each design decision, by area. The index follows |
+| [measurements/](measurements) | Profiles and benchmark runs: [the baseline](measurements/baseline.md), [CPU for each write](measurements/throughput.md), [400 replicas](measurements/scale.md), [every run of releases 0.1.0 and 0.2.0](measurements/releases-0.1-and-0.2.md) |
+| [bugs/open/](bugs/open) | Analyses of [known issues](../docs/known-issues.md) and of limits without a fix. A known issue that remains from a partial fix is described in that fix's file |
+| [bugs/fixed/](bugs/fixed) | One file for each fixed bug, by area: its symptom, cause, fix and test |
+
+## Commit
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [commit-path](decisions/commit/commit-path.md) | Commit interval, hedging, spill size and checkpoint period | Current for root commits |
+| [commit-stream](decisions/commit/commit-stream.md) | Replicas share one put through a commit stream | Current |
+| [erasure](decisions/commit/erasure.md) | An erasure deletes every copy, and survives crashes | Current |
+| [late-put-after-erasure](decisions/commit/late-put-after-erasure.md) | Placeholders and tombstones keep delayed puts from storing erased content | Current |
+| [log-layout](decisions/commit/log-layout.md) | Runs are written from memory, never read back | Current |
+
+## HTTP
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [admission-control](decisions/http/admission-control.md) | Requests are admitted by queueing delay, not by counts | Current |
+| [fleet-listings](decisions/http/fleet-listings.md) | Each key of a listing is read by its preferred owner | Current |
+| [http-layer](decisions/http/http-layer.md) | Vert.x core without its router | Current |
+| [http-memory](decisions/http/http-memory.md) | Bodies, responses and connections count against the memory budget | Current |
+
+## Ledger
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [collection-answers](decisions/ledger/collection-answers.md) | Webhook ids that charge once across restores and settlements | Current |
+| [job-edits](decisions/ledger/job-edits.md) | Edits keep due runs, and jobs catch up in order | Current |
+| [late-events](decisions/ledger/late-events.md) | Old id runs are partitioned by timestamp | Current |
+| [ledger-namespace](decisions/ledger/ledger-namespace.md) | The ledger's entries have their own namespace | Current |
+| [ledger-usage-layout](decisions/ledger/ledger-usage-layout.md) | How meters and quarter hours are stored | Current |
+| [void-and-period-end](decisions/ledger/void-and-period-end.md) | A void returns usage, and a period ends at an exact time | Current |
+
+## Library
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [java-client](decisions/library/java-client.md) | Routing, retries and outcomes of the Java client | Current |
+| [library-execution](decisions/library/library-execution.md) | Transactions, and the hop to the protocol thread | Current |
+| [outbox-identity](decisions/library/outbox-identity.md) | Each outbox has a version and its own ids | Current |
+| [quarantine](decisions/library/quarantine.md) | A command that stops its holders is quarantined on its key | Current |
+
+## Membership
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [failure-detection](decisions/membership/failure-detection.md) | Ring monitors and the seal wait | Current |
+| [gossip-and-partitions](decisions/membership/gossip-and-partitions.md) | Gossip, relays and the partition rule | Current |
+| [health](decisions/membership/health.md) | A replica gives up its keys if a peer would serve them better | Current |
+| [joining](decisions/membership/joining.md) | Which replicas may join | Current |
+| [partitions-and-overload](decisions/membership/partitions-and-overload.md) | Faster partitions, and no seals under overload | Current |
+| [peer-keys](decisions/membership/peer-keys.md) | Peers authenticate without a secret in the bucket | Current |
+| [peer-transport](decisions/membership/peer-transport.md) | Peer connections that recover quickly from a partition | Current |
+| [slow-replica](decisions/membership/slow-replica.md) | A replica that is too slow after a mass failure | Its withdrawal of a joiner is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
+
+## Operations
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [backup-memory](decisions/operations/backup-memory.md) | Exports, imports and fsck are bounded by bytes | Current |
+| [format-upgrade](decisions/operations/format-upgrade.md) | The upgrade to format 2 fences replicas of format 1 | Current |
+| [hot-key-export](decisions/operations/hot-key-export.md) | Store reads of a key that is checkpointed continuously | Current |
+| [import-format](decisions/operations/import-format.md) | JSON Lines with parts, so that a fragment is detected | Current |
+| [restore](decisions/operations/restore.md) | Manifests, rounds and pauses of a restore | Current |
+| [start-up](decisions/operations/start-up.md) | The launcher and the class archive | Current |
+| [stuck-work](decisions/operations/stuck-work.md) | Stuck work is reported, and permanent errors are not retried at full rate | Current |
+| [warm-up](decisions/operations/warm-up.md) | A short warm-up before the join | Current |
+
+## Ownership
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [crash-recovery](decisions/ownership/crash-recovery.md) | The recoverer sends each key's records with its offer | Current |
+| [crash-takeover](decisions/ownership/crash-takeover.md) | The store round trips of a takeover after a crash | Current |
+| [deleted-head](decisions/ownership/deleted-head.md) | A deleted head is an error, not a new key | Current |
+| [deploy-latency](decisions/ownership/deploy-latency.md) | The pace of moves on one-core machines | Current |
+| [graceful-stop](decisions/ownership/graceful-stop.md) | A stop that fails no HTTP request | Current |
+| [handoff](decisions/ownership/handoff.md) | CPU, not the protocol, limits a handoff on one core | Its pacing is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
+| [held-key-memory](decisions/ownership/held-key-memory.md) | The bound on held keys | Current |
+| [key-unloading](decisions/ownership/key-unloading.md) | A state is unloaded without a checkpoint | Current |
+| [rendezvous-hashing](decisions/ownership/rendezvous-hashing.md) | Rendezvous hashing for each key | Current |
+| [takeover-prefetch](decisions/ownership/takeover-prefetch.md) | Takeovers prefetch during the seal wait | Current |
+| [transfer-scheduler](decisions/ownership/transfer-scheduler.md) | Member states, and one scheduler for all moves | Current |
+
+## State
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
+| [id-collisions](decisions/state/id-collisions.md) | Reused request ids are found by checkpoints | Current |
+| [id-expiry](decisions/state/id-expiry.md) | Request ids expire by wall clocks, also on idle keys | Extended by [clock-jump-expires-ids](bugs/fixed/time/clock-jump-expires-ids.md) |
+| [memory-budget](decisions/state/memory-budget.md) | One memory budget replaces separate limits | Current |
+| [paged-state](decisions/state/paged-state.md) | Head buffer, page size and cache | Current |
+| [request-id-index](decisions/state/request-id-index.md) | Filters and merges of the request-id index | Its age clock is superseded by [id-expiry](decisions/state/id-expiry.md) |
+| [saved-rejections](decisions/state/saved-rejections.md) | A rejection is saved under its request id | Current |
+| [submission-ids](decisions/state/submission-ids.md) | Submission ids tell an internal resend from a caller's retry | Current |
+
+## Store
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [shard-layout](decisions/store/shard-layout.md) | Each shard records its position | Current |
+| [store-addresses](decisions/store/store-addresses.md) | Requests are spread over the store's IP addresses | Current |
+| [store-concurrency](decisions/store/store-concurrency.md) | A concurrency limit that ignores random throttling | Current |
+| [store-limits](decisions/store/store-limits.md) | Commits under S3's request limits | Current |
+
+## Structure
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [breadth](decisions/structure/breadth.md) | Features at ten times their size, and a review of replaced checks | Current |
+| [core-structure](decisions/structure/core-structure.md) | The core has layers and no cycles | Continued by [packages](decisions/structure/packages.md) |
+| [manual](decisions/structure/manual.md) | The manual's layout, and where its details went | Current |
+| [packages](decisions/structure/packages.md) | Packages by job, and test tools under `tools/` | Current |
+| [runtime-threads](decisions/structure/runtime-threads.md) | The threads of a replica | Current |
+
+## Testing
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [acceptance](decisions/testing/acceptance.md) | A black-box checker that shares no code with the product | Current |
+| [chaos-checker](decisions/testing/chaos-checker.md) | Checking histories of real processes without a search | Current |
+| [emulator-storage](decisions/testing/emulator-storage.md) | The emulator has its own segment files | Current |
+| [fuzzing](decisions/testing/fuzzing.md) | Fuzzing parsed messages, not bytes | Current |
+| [load-generator](decisions/testing/load-generator.md) | An open-loop generator that verifies every total | Current |
+| [simulated-cpu](decisions/testing/simulated-cpu.md) | CPU time in the simulator | Current |
+| [simulated-ledger](decisions/testing/simulated-ledger.md) | The ledger's commands in the simulator | Current |
+| [simulator](decisions/testing/simulator.md) | A deterministic simulator of the production protocol | Current |
+| [soak](decisions/testing/soak.md) | All limits at once, while replicas are killed | Current |
+
+## Time
+
+| Decision | Subject | Status |
+| --- | --- | --- |
+| [clock-steps](decisions/time/clock-steps.md) | Delays restart after a step of the clock | Current |
+| [clocks](decisions/time/clocks.md) | The time is an interval | Current |
+| [cron-daylight-saving](decisions/time/cron-daylight-saving.md) | Cron runs once for each period across daylight saving | Current |
+| [timer-backlog](decisions/time/timer-backlog.md) | The pace of jobs that are due on every key | Current |
+| [timers-and-outbox](decisions/time/timers-and-outbox.md) | Timers and the outbox are entries of the state | Current |
