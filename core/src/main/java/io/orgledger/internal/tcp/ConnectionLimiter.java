@@ -41,7 +41,7 @@ public final class ConnectionLimiter {
   public Permit addConnection(Channel channel, int heapBytes) {
     Permit permit = new Permit(channel);
     if (channel.pipeline().get(SslHandler.class) != null) {
-      channel.pipeline().addFirst(permit);
+      permit.countTlsInput();
     }
     synchronized (this) {
       unauthenticatedPermits.add(permit);
@@ -92,6 +92,13 @@ public final class ConnectionLimiter {
         setTlsInputBytes(
             Math.min(MAX_TLS_INPUT_BYTES, tlsInputBytes + TLS_INPUT_FACTOR * byteCount));
         closeExcessConnections();
+      }
+    }
+
+    /** Counts the input from now on, also if TLS starts later. Event loop of the channel. */
+    void countTlsInput() {
+      if (channel.pipeline().context(this) == null) {
+        channel.pipeline().addFirst(this);
       }
     }
 

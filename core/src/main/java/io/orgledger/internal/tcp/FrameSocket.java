@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.loop.Channels;
@@ -36,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameSocket {
   static final long TICK_MILLIS = 250;
+  static final int ACKNOWLEDGEMENT = -1;
 
   private static final int STALL_TICK_COUNT = 8;
 
@@ -46,7 +51,6 @@ final class FrameSocket {
 
   private static final int HANDSHAKE_TICK_COUNT = 20;
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 256;
-  private static final int ACKNOWLEDGEMENT = -1;
 
   /** A frame holds memory, so this much of it must arrive within each stall timeout. */
   private static final int MIN_FRAME_PROGRESS_BYTES = 16 << 10;
@@ -68,6 +72,9 @@ final class FrameSocket {
 
   /** The bytes after a header whose frame waits for memory. Reading is paused meanwhile. */
   private @Nullable ByteBuf waitingBytes;
+
+  /** The position in the pipeline from which a write bypasses {@link #startTls}. */
+  private @Nullable ChannelHandlerContext outsideTls;
 
   private int frameProgressPosition;
   private int frameWaitTickCount;
@@ -116,7 +123,54 @@ final class FrameSocket {
     this.frameHandler = frameHandler;
   }
 
-  /** Applies to all later frames. Only a {@link FrameHandler} may call this. */
+  /** Returns the next frame, inside the call that reads it. A further one closes the socket. */
+  <T> Future<T> readHandshakeFrame(Parser<T> parser) {
+    Promise<T> message = Promise.promise();
+    frameHandler =
+        bytes -> {
+          frameHandler = unused -> close("a frame before the end of the handshake");
+          message.complete(parser.parseFrom(bytes));
+        };
+    return message.future();
+  }
+
+  /** Returns the outcome of {@code step}, which never completes if the socket has closed first. */
+  <T> Future<T> whileOpen(Future<T> step) {
+    return step.transform(
+        outcome -> closeReason.future().isComplete() ? Promise.<T>promise().future() : step);
+  }
+
+  /**
+   * Puts all later frames inside TLS, without trailers. The result completes after the TLS
+   * handshake and before the first of those frames. A failure only closes the socket.
+   */
+  Future<Void> startTls(SslHandler handler) {
+    // The ticks bound the handshake, and do not count a pause of this process.
+    handler.setHandshakeTimeoutMillis(0);
+    Promise<Void> started = Promise.promise();
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (!handshake.isSuccess()) {
+                close("the TLS handshake failed: " + Futures.describeError(handshake.cause()));
+              } else if (frame != null || header.position() > 0) {
+                // Anyone on the path could have inserted that start of a frame.
+                close("plaintext before the TLS handshake");
+              } else {
+                setTrailers(new FrameTrailer.None(), new FrameTrailer.None());
+                started.complete();
+              }
+            });
+    ChannelPipeline pipeline = socket.channelHandlerContext().pipeline();
+    String readerName = socket.channelHandlerContext().name();
+    var decoder = new AcknowledgementDecoder(this::recordAnswer);
+    outsideTls = pipeline.addBefore(readerName, null, decoder).context(decoder);
+    pipeline.addBefore(readerName, null, handler);
+    return started.future();
+  }
+
+  /** Applies to all later frames. No frame may be partly read. */
   void setTrailers(FrameTrailer input, FrameTrailer output) {
     inputTrailer = input;
     outputTrailer = output;
@@ -221,7 +275,7 @@ final class FrameSocket {
     } else if ((acknowledgementDue || isReadingPaused()) && !outputClosed) {
       // A paused reader is alive: it keeps acknowledging, and cannot see the other side's answers.
       acknowledgementDue = false;
-      socket.writeMessage(Unpooled.copyInt(ACKNOWLEDGEMENT));
+      writeAcknowledgement();
     }
     if (frame != null && frame.position() - frameProgressPosition >= MIN_FRAME_PROGRESS_BYTES) {
       frameProgressPosition = frame.position();
@@ -234,12 +288,25 @@ final class FrameSocket {
     }
   }
 
+  private void writeAcknowledgement() {
+    ByteBuf bytes = Unpooled.copyInt(ACKNOWLEDGEMENT);
+    if (outsideTls == null) {
+      socket.writeMessage(bytes);
+    } else {
+      outsideTls.writeAndFlush(bytes, outsideTls.voidPromise());
+    }
+  }
+
+  private void recordAnswer() {
+    if (authenticated) {
+      awaitingAnswer = false;
+      waitTickCount = 0;
+    }
+  }
+
   private void readBytes(ByteBuf bytes) {
     try {
-      if (authenticated) {
-        awaitingAnswer = false;
-        waitTickCount = 0;
-      }
+      recordAnswer();
       while (bytes.isReadable() && !closeReason.future().isComplete()) {
         if (frame == null && fillBuffer(header, bytes)) {
           int length = header.flip().getInt();

@@ -12,7 +12,22 @@ sealed interface FrameTrailer {
   /** Must be called once for each frame, in order. */
   byte[] computeTrailer(byte[] bytes, int offset, int length);
 
-  /** A big-endian CRC-32C, for the handshake and for releases that have no MAC. */
+  /** Inside TLS, which detects a changed or replayed frame itself. */
+  final class None implements FrameTrailer {
+    private static final byte[] NO_BYTES = {};
+
+    @Override
+    public int getByteCount() {
+      return 0;
+    }
+
+    @Override
+    public byte[] computeTrailer(byte[] bytes, int offset, int length) {
+      return NO_BYTES;
+    }
+  }
+
+  /** A big-endian CRC-32C, for the handshake. */
   final class Checksum implements FrameTrailer {
     @Override
     public int getByteCount() {

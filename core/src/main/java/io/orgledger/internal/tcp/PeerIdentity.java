@@ -1,6 +1,7 @@
 package io.orgledger.internal.tcp;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.ssl.SslProvider;
 import io.orgledger.internal.proto.PeerKeyRecord;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -14,7 +15,10 @@ import java.util.HashMap;
 import java.util.Map;
 import javax.crypto.KeyAgreement;
 
-/** One process's X25519 key pair for one epoch. The private key never leaves this object. */
+/**
+ * One process's keys for one epoch. The private ones never leave the process. The public X25519 key
+ * names the published record, and authenticates the process to replicas of release 0.2.0.
+ */
 final class PeerIdentity {
   /** The length of a public key in its X.509 encoding. */
   static final int PUBLIC_KEY_BYTES = 44;
@@ -26,11 +30,13 @@ final class PeerIdentity {
 
   final long epoch;
   final ByteString publicKey;
+  final PeerTls tls;
   private final KeyPair keyPair;
   private final Map<ByteString, ByteString> secretsByPeerKey = new HashMap<>();
 
-  PeerIdentity(long epoch) {
+  PeerIdentity(long epoch, SslProvider tlsProvider) {
     this.epoch = epoch;
+    tls = new PeerTls(tlsProvider);
     try {
       keyPair = KeyPairGenerator.getInstance(ALGORITHM).generateKeyPair();
     } catch (GeneralSecurityException e) {
@@ -44,7 +50,8 @@ final class PeerIdentity {
   }
 
   ByteString encodeObject() {
-    return ObjectFormat.PEER_KEY.encode(PeerKeyRecord.newBuilder().setPublicKey(publicKey).build());
+    return ObjectFormat.PEER_KEY.encode(
+        PeerKeyRecord.newBuilder().setPublicKey(publicKey).setCertificate(tls.certificate).build());
   }
 
   /** Returns the secret that only this process and the owner of {@code peerKey} can compute. */

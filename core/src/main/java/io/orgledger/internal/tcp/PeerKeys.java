@@ -4,11 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.ssl.SslProvider;
 import io.orgledger.internal.bucket.BlockingShard;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.WarningLog;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.PeerKeyRecord;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -28,20 +31,24 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides who is a peer: a process whose public key is in the bucket, under the epoch that the
- * {@code cluster} object names. Publishing a key takes write access, and the bucket holds no
- * secret. Confined to the network thread, except where a method says otherwise.
+ * Decides who is a peer: a process whose public key and certificate are in the bucket, under the
+ * epoch that the {@code cluster} object names. Publishing a key takes write access, and the bucket
+ * holds no secret. Confined to the network thread, except where a method says otherwise.
  *
  * <p>When the epoch changes, the process publishes a new key, forgets all verified ones, and closes
- * its peer connections.
+ * its peer connections. When the cluster reaches feature level 3, it closes those without TLS.
  */
 public final class PeerKeys {
   private static final Logger LOG = LoggerFactory.getLogger(PeerKeys.class);
   public static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(10);
+  static final String TLS_REQUIRED =
+      "the cluster has feature level 3, which refuses replicas of release 0.2.0 without TLS";
+
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long DELETE_TIMEOUT_MILLIS = 500;
 
@@ -57,10 +64,12 @@ public final class PeerKeys {
   private final ObjectStore store;
   private final StoreClient client;
   private final WarningLog warningLog = new WarningLog(PeerKeys.class);
+  private final SslProvider tlsProvider;
   private final Set<FrameSocket> sockets = new HashSet<>();
+  private final Set<FrameSocket> plaintextSockets = new HashSet<>();
 
   /** Running and successful lookups by object name, which includes the epoch. */
-  private final Map<String, Future<Boolean>> lookups = new HashMap<>();
+  private final Map<String, Future<@Nullable PeerKeyRecord>> lookups = new HashMap<>();
 
   private final Queue<Runnable> waitingLookups = new ArrayDeque<>();
   private int runningLookupCount;
@@ -74,20 +83,26 @@ public final class PeerKeys {
   private volatile long rotationNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
   private PeerKeys(
-      EventLoop loop, ObjectStore store, ClusterRecord cluster, PeerIdentity identity) {
+      EventLoop loop, ObjectStore store, ClusterRecord cluster, SslProvider tlsProvider) {
     this.loop = loop;
     this.store = store;
     this.cluster = cluster;
-    this.identity = identity;
+    this.tlsProvider = tlsProvider;
+    identity = new PeerIdentity(cluster.getPeerKeyEpoch(), tlsProvider);
     client = new StoreClient(store, loop, () -> !closed);
   }
 
   /** Creates this process's key and publishes it. Blocks, so not on the event loop. */
   public static PeerKeys publish(EventLoop loop, ObjectStore store, ClusterRecord cluster) {
-    PeerIdentity identity = new PeerIdentity(cluster.getPeerKeyEpoch());
+    return publish(loop, store, cluster, PeerTls.DEFAULT_PROVIDER);
+  }
+
+  static PeerKeys publish(
+      EventLoop loop, ObjectStore store, ClusterRecord cluster, SslProvider tlsProvider) {
+    PeerKeys keys = new PeerKeys(loop, store, cluster, tlsProvider);
+    PeerIdentity identity = keys.identity;
     new BlockingShard(store, "the store")
         .putObject(identity.getObjectName(), identity.encodeObject(), PutCondition.NONE);
-    PeerKeys keys = new PeerKeys(loop, store, cluster, identity);
     loop.execute(keys::schedulePoll);
     return keys;
   }
@@ -106,36 +121,50 @@ public final class PeerKeys {
   }
 
   /**
-   * Returns whether {@code peerKey} is published, after one GET for a key that is not yet known.
+   * Returns the published record of {@code peerKey} or null, after one GET if it is not yet known.
    * The next rotation closes {@code socket}, on which the key was presented.
    */
-  Future<Boolean> verifyKey(ByteString peerKey, FrameSocket socket) {
+  Future<@Nullable PeerKeyRecord> findRecord(ByteString peerKey, FrameSocket socket) {
     if (peerKey.size() != PeerIdentity.PUBLIC_KEY_BYTES) {
-      return Future.succeededFuture(false);
+      return Future.succeededFuture();
     }
     sockets.add(socket);
     socket.getCloseReason().onSuccess(reason -> sockets.remove(socket));
     String name = ObjectNames.getPeerKeyName(identity.epoch, peerKey);
-    Future<Boolean> known = lookups.get(name);
+    Future<@Nullable PeerKeyRecord> known = lookups.get(name);
     if (known != null) {
       return known;
     }
     if (waitingLookups.size() >= MAX_WAITING_LOOKUP_COUNT) {
-      return Future.succeededFuture(false);
+      return Future.succeededFuture();
     }
     if (lookups.size() >= PeerIdentity.MAX_CACHED_KEY_COUNT) {
       lookups.clear();
     }
-    Promise<Boolean> lookup = Promise.promise();
+    Promise<@Nullable PeerKeyRecord> lookup = Promise.promise();
     lookups.put(name, lookup.future());
     waitingLookups.add(() -> getObject(name, result -> finishLookup(name, lookup, result)));
     startLookup();
     return lookup.future();
   }
 
+  /** Returns whether {@code socket} may do without TLS. If so, it is closed once it may not. */
+  boolean tryAdmitPlaintext(FrameSocket socket) {
+    if (isTlsRequired()) {
+      return false;
+    }
+    plaintextSockets.add(socket);
+    socket.getCloseReason().onSuccess(reason -> plaintextSockets.remove(socket));
+    return true;
+  }
+
+  private boolean isTlsRequired() {
+    return cluster.getFeatureLevel() >= FeatureLevel.LEVEL_3.getNumber();
+  }
+
   /**
-   * Rereads the epoch, and publishes this process's key again if it is missing. A refused handshake
-   * calls this on both sides, so a rotation spreads without waiting for the poll.
+   * Rereads the epoch, and publishes this process's key again if it is missing or damaged. A
+   * refused handshake calls this on both sides, so a rotation spreads without waiting for the poll.
    */
   void requestRefresh() {
     refreshRequested = refreshing;
@@ -173,28 +202,44 @@ public final class PeerKeys {
     }
   }
 
-  private void finishLookup(String name, Promise<Boolean> lookup, GetResult result) {
+  private void finishLookup(
+      String name, Promise<@Nullable PeerKeyRecord> lookup, GetResult result) {
     runningLookupCount--;
     startLookup();
-    if (!(result instanceof Found)) {
+    PeerKeyRecord record = result instanceof Found found ? decodeRecord(name, found) : null;
+    if (record == null) {
       lookups.remove(name);
     }
-    lookup.complete(result instanceof Found);
+    lookup.complete(record);
+  }
+
+  /** Returns null for a damaged object, which its owner replaces after the refusal. */
+  private @Nullable PeerKeyRecord decodeRecord(String name, Found found) {
+    try {
+      return ObjectFormat.PEER_KEY.decode(name, found.body(), PeerKeyRecord.parser());
+    } catch (CorruptObjectException e) {
+      warningLog.logWarning("cannot verify a peer: {}", String.valueOf(e.getMessage()));
+      return null;
+    }
   }
 
   private void publishForEpoch(GetResult clusterObject) {
     long epoch = readEpoch(clusterObject);
-    PeerIdentity next = epoch == identity.epoch ? identity : new PeerIdentity(epoch);
+    if (isTlsRequired()) {
+      List.copyOf(plaintextSockets).forEach(socket -> socket.close(TLS_REQUIRED));
+    }
+    PeerIdentity next = epoch == identity.epoch ? identity : new PeerIdentity(epoch, tlsProvider);
     getObject(
         next.getObjectName(),
         result -> {
-          if (result instanceof Found) {
+          Found stored = result instanceof Found found ? found : null;
+          if (stored != null && stored.body().equals(next.encodeObject())) {
             finishRefresh(next);
           } else {
             client.compareAndSwap(
                 next.getObjectName(),
                 next.encodeObject(),
-                /* expectedEtag= */ null,
+                stored == null ? null : stored.etag(),
                 PUT_HEDGE_DELAY_NANOS,
                 swap -> runOnNetworkThread(() -> finishRefresh(next)));
           }

@@ -305,6 +305,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
                 "refused a client at {} with a wrong or missing token",
                 socket.getRemoteIpAddress()));
     ConnectionLimiter.Permit permit = handshakeLimiter.addConnection(channel, HANDSHAKE_BYTES);
+    permit.countTlsInput();
     socket.setAuthenticationListener(
         () -> {
           permit.markAuthenticated();

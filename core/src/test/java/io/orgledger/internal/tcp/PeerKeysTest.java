@@ -73,7 +73,7 @@ class PeerKeysTest {
           socket -> {
             socket.setFrameHandler(
                 frame ->
-                    Handshake.sendProof(
+                    SecretProof.sendProof(
                             socket,
                             HandshakeChallenge.parseFrom(frame),
                             HandshakeProof.newBuilder().setPublicKey(key),
@@ -84,7 +84,9 @@ class PeerKeysTest {
       new Transport(other.loop, initiator, null, new MemoryBudget(320 << 20))
           .connect("127.0.0.1:" + replica.network.getPort(), new IgnoringListener());
 
-      assertThat(outcome.get()).asString().startsWith("unknown peer key");
+      assertThat(outcome.get())
+          .asString()
+          .startsWith(key.isEmpty() ? "unknown peer key" : "both replicas support TLS");
     }
   }
 
@@ -128,6 +130,18 @@ class PeerKeysTest {
     first.network.close();
 
     assertThat(bucket).containsOnlyKeys(second.keys.getIdentity().getObjectName());
+  }
+
+  @Test
+  void replacesADamagedKey() throws Exception {
+    Peer first = new Peer(true);
+    Peer second = new Peer(true);
+    bucket.replaceAll((name, stored) -> new Found(stored.body().substring(1), "damaged"));
+
+    waitUntilDelivered(first, second);
+
+    assertThat(bucket.get(first.keys.getIdentity().getObjectName()).body())
+        .isEqualTo(first.keys.getIdentity().encodeObject());
   }
 
   private static void waitUntilDelivered(Peer sender, Peer receiver) throws Exception {

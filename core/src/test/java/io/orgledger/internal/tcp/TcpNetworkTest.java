@@ -1,32 +1,23 @@
 package io.orgledger.internal.tcp;
 
+import static io.orgledger.internal.tcp.TestPeer.createMessage;
+import static io.orgledger.internal.tcp.TestPeer.readFrame;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.loop.EventLoop;
-import io.orgledger.internal.network.Network;
-import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Forward;
-import io.orgledger.internal.proto.HandshakeChallenge;
-import io.orgledger.internal.proto.HandshakeResult;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.Ping;
-import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.NetClient;
-import io.vertx.core.net.NetServer;
+import io.orgledger.internal.tcp.TestPeer.Failure;
 import io.vertx.core.net.NetSocket;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -38,14 +29,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,9 +45,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TcpNetworkTest {
 
   private final NavigableMap<String, Found> bucket = new TreeMap<>();
-  private final List<Peer> peers = new ArrayList<>();
+  private final List<TestPeer> peers = new ArrayList<>();
 
-  private record Failure(String address, boolean refused) {}
+  private TestPeer createPeer(
+      NavigableMap<String, Found> objects, TlsSettings tls, boolean separateIoThreads) {
+    TestPeer peer = new TestPeer(objects, tls, separateIoThreads, PeerTls.DEFAULT_PROVIDER);
+    peers.add(peer);
+    return peer;
+  }
 
   @AfterEach
   void closePeers() {
@@ -69,8 +62,8 @@ class TcpNetworkTest {
 
   @Test
   void deliversPingAheadOfQueuedTasks() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     PeerMessage ping = PeerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build();
     receiver.loop.execute(
         () -> {
@@ -90,8 +83,8 @@ class TcpNetworkTest {
   @ValueSource(booleans = {false, true})
   void deliversSmallMessagesInOrderAndAheadOfQueuedLargeOnes(boolean separateIoThreads)
       throws Exception {
-    Peer sender = new Peer(bucket, null, separateIoThreads);
-    Peer receiver = new Peer(bucket, null, separateIoThreads);
+    TestPeer sender = createPeer(bucket, null, separateIoThreads);
+    TestPeer receiver = createPeer(bucket, null, separateIoThreads);
     List<PeerMessage> messages =
         new ArrayList<>(List.of(PeerMessage.getDefaultInstance(), createMessage(20 << 20)));
     for (int size = 0; size < 2_000; size++) {
@@ -107,8 +100,8 @@ class TcpNetworkTest {
 
   @Test
   void deliversQueuedMessagesBeforeClosingAndThenRefusesConnections() throws Exception {
-    Peer draining = new Peer(bucket, null, false);
-    Peer other = new Peer(bucket, null, false);
+    TestPeer draining = createPeer(bucket, null, false);
+    TestPeer other = createPeer(bucket, null, false);
     other.sendMessages(draining.address, List.of(createMessage(1)));
     draining.events.take();
     draining.sendMessages(other.address, List.of(createMessage(4 << 20)));
@@ -123,9 +116,9 @@ class TcpNetworkTest {
 
   @Test
   void answersOnlyOwnershipMessagesOfTheSameLogOverAnAcceptedConnection() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
-    Peer advertised = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
+    TestPeer advertised = createPeer(bucket, null, false);
     PeerMessage relayed = createOwnershipMessage(3, 2).toBuilder().setRelayed(true).build();
     sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2), relayed));
     receiver.events.take();
@@ -156,8 +149,8 @@ class TcpNetworkTest {
 
   @Test
   void reportsTheLossOfAnAcceptedConnectionAndThenConnects() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     sender.sendMessages(receiver.address, List.of(createOwnershipMessage(1, 2)));
     receiver.events.take();
     receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
@@ -172,12 +165,11 @@ class TcpNetworkTest {
 
   @Test
   void sendsNoBareAcknowledgementBetweenFrequentMessages() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     List<Integer> writeSizes = new CopyOnWriteArrayList<>();
     String proxyAddress =
-        startProxy(
-            receiver,
+        receiver.startProxy(
             new CopyOnWriteArrayList<>(),
             bytes -> {
               writeSizes.add(bytes.length());
@@ -199,7 +191,7 @@ class TcpNetworkTest {
   @Test
   void releasesPortBeforeCloseReturns() throws Exception {
     for (int count = 0; count < 20; count++) {
-      Peer peer = new Peer(bucket, null, false);
+      TestPeer peer = createPeer(bucket, null, false);
       int port = peer.network.getPort();
 
       peer.network.close();
@@ -210,8 +202,8 @@ class TcpNetworkTest {
 
   @Test
   void deliversNothingFromAnotherBucket() throws Exception {
-    Peer sender = new Peer(new TreeMap<>(), null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(new TreeMap<>(), null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
 
     assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
@@ -219,34 +211,8 @@ class TcpNetworkTest {
   }
 
   @Test
-  void sendsNothingToAServerThatDoesNotProveTheSecret() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      sender.sendMessages("127.0.0.1:" + server.getLocalPort(), List.of(createMessage(1)));
-      try (Socket socket = server.accept()) {
-        writeFrame(
-            socket,
-            HandshakeChallenge.newBuilder()
-                .setProtocolVersion(Handshake.PROTOCOL_VERSION)
-                .setPublicKey(new Peer(bucket, null, false).keys.getIdentity().publicKey)
-                .build()
-                .toByteArray());
-        readFrame(socket);
-        writeFrame(
-            socket,
-            HandshakeResult.newBuilder()
-                .setMac(ByteString.copyFrom(new byte[32]))
-                .build()
-                .toByteArray());
-
-        assertThat(socket.getInputStream().readAllBytes()).isEmpty();
-      }
-    }
-  }
-
-  @Test
   void closesAConnectionThatStartsALargeFrameBeforeAuthentication() throws Exception {
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.network.getPort())) {
       readFrame(socket);
       new DataOutputStream(socket.getOutputStream()).writeInt(257);
@@ -259,10 +225,10 @@ class TcpNetworkTest {
 
   @Test
   void replacesAStalledConnectionAndKeepsAHealthyOne() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     List<NetSocket> proxiedSockets = new CopyOnWriteArrayList<>();
-    String proxyAddress = startProxy(receiver, proxiedSockets, UnaryOperator.identity());
+    String proxyAddress = receiver.startProxy(proxiedSockets, UnaryOperator.identity());
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
     sender.sendMessages(proxyAddress, List.of(createMessage(1)));
     receiver.events.take();
@@ -281,8 +247,8 @@ class TcpNetworkTest {
 
   @Test
   void deliversSmallMessagesAndDropsResendsWhileLargeFrameWaits() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     MemoryBudget.Account input = getLargeInputAccount(receiver);
     MemoryBudget.Reservation otherFrames = input.createReservation();
     otherFrames.resize(receiver.memory.getWorkLimitBytes());
@@ -309,8 +275,8 @@ class TcpNetworkTest {
 
   @Test
   void sendsBulkMessageOnEstablishedConnectionIfPortRefusesNewOnes() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     PeerMessage small = createOwnershipMessage(1, 2);
     PeerMessage bulk = createMessage(70_000).toBuilder().mergeFrom(small).build();
     InetAddress loopback = InetAddress.getLoopbackAddress();
@@ -341,13 +307,13 @@ class TcpNetworkTest {
         .start();
   }
 
-  private static MemoryBudget.Account getLargeInputAccount(Peer peer) {
+  private static MemoryBudget.Account getLargeInputAccount(TestPeer peer) {
     return peer.memory
         .getAccount("peer_input", MemoryBudget.Priority.RECLAIM)
         .getLargeItemAccount();
   }
 
-  private static long getDroppedCount(Peer peer) throws Exception {
+  private static long getDroppedCount(TestPeer peer) throws Exception {
     CompletableFuture<Long> count = new CompletableFuture<>();
     peer.loop.execute(
         () -> count.complete(peer.metrics.getValues().get("peer_messages_dropped_total")));
@@ -355,98 +321,9 @@ class TcpNetworkTest {
   }
 
   @Test
-  void rejectsFrameThatProxyReplacesAfterRelayingHandshake() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
-    // Eight zero bytes are an empty frame with a valid checksum.
-    String proxyAddress =
-        startProxy(
-            receiver,
-            new CopyOnWriteArrayList<>(),
-            bytes -> bytes.length() > 300 ? Buffer.buffer(new byte[8]) : bytes);
-
-    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
-
-    assertThat(receiver.events.poll(10_000, MILLISECONDS))
-        .as("the event after a replaced frame")
-        .isNull();
-  }
-
-  @Test
-  void rejectsFrameThatProxyReplays() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
-    String proxyAddress =
-        startProxy(
-            receiver,
-            new CopyOnWriteArrayList<>(),
-            bytes -> bytes.length() > 300 ? bytes.copy().appendBuffer(bytes) : bytes);
-
-    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
-
-    assertThat(receiver.events.take()).isEqualTo(createMessage(400));
-    assertThat(receiver.events.poll(500, MILLISECONDS)).isNull();
-  }
-
-  @Test
-  void refusesHandshakeWhoseMacOfferProxyRemoves() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket proxy = new ServerSocket(0, 1, loopback)) {
-      sender.sendMessages("127.0.0.1:" + proxy.getLocalPort(), List.of(createMessage(1)));
-      try (Socket inbound = proxy.accept();
-          Socket outbound = new Socket(loopback, receiver.network.getPort())) {
-        var challenge = HandshakeChallenge.parseFrom(readFrame(outbound)).toBuilder();
-        challenge.setNonce(challenge.getNonce().substring(Handshake.FRAME_MAC_MARKER.size()));
-        writeFrame(inbound, challenge.build().toByteArray());
-        writeFrame(outbound, readFrame(inbound));
-
-        assertThat(HandshakeResult.parseFrom(readFrame(outbound)).getError()).isNotEmpty();
-      }
-    }
-  }
-
-  @Test
-  void closesAConnectionThatDamagesAFrame() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
-    // Only the message is long enough to be changed, and the change leaves it well formed.
-    String proxyAddress =
-        startProxy(
-            receiver,
-            new CopyOnWriteArrayList<>(),
-            bytes -> bytes.length() > 1_000 ? bytes.setByte(500, (byte) 1) : bytes);
-
-    sender.sendMessages(proxyAddress, List.of(createMessage(10_000)));
-
-    assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
-    assertThat(receiver.events).isEmpty();
-  }
-
-  /** Returns the address of a proxy that passes what it receives through {@code filter}. */
-  private static String startProxy(
-      Peer receiver, List<NetSocket> proxiedSockets, UnaryOperator<Buffer> filter) {
-    NetClient client = receiver.loop.getNetworkContext().owner().createNetClient();
-    NetServer proxy = receiver.loop.getNetworkContext().owner().createNetServer();
-    proxy.connectHandler(
-        inbound -> {
-          proxiedSockets.add(inbound.pause());
-          client
-              .connect(receiver.network.getPort(), "127.0.0.1")
-              .onSuccess(
-                  outbound -> {
-                    outbound.handler(inbound::write);
-                    inbound.handler(bytes -> outbound.write(filter.apply(bytes))).resume();
-                  });
-        });
-    return "127.0.0.1:" + proxy.listen(0, "127.0.0.1").await().actualPort();
-  }
-
-  @Test
   void dropsMessagesPastTheMemoryBudget() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     sender
         .memory
         .getAccount("other", MemoryBudget.Priority.REQUEST)
@@ -464,8 +341,8 @@ class TcpNetworkTest {
 
   @Test
   void readsALargeFrameOnlyOnceItsMemoryIsReserved() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
     MemoryBudget.Account input = getLargeInputAccount(receiver);
     MemoryBudget.Reservation otherFrames = input.createReservation();
     otherFrames.resize(receiver.memory.getWorkLimitBytes());
@@ -488,15 +365,15 @@ class TcpNetworkTest {
     TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
     TlsSettings untrusting = TlsSettings.forReplica(files.certificate(), files.privateKey());
     TlsSettings tls = untrusting.withTrustedCertificates(files.certificate());
-    Peer receiver = new Peer(bucket, tls, false);
+    TestPeer receiver = createPeer(bucket, tls, false);
     for (TlsSettings wrong :
         List.of(
             tls, tls.withServerName("other.test"), untrusting.withServerName("replicas.test"))) {
-      Peer sender = new Peer(bucket, wrong, false);
+      TestPeer sender = createPeer(bucket, wrong, false);
       sender.sendMessages(receiver.address, List.of(createMessage(1)));
       assertThat(sender.events.take()).isEqualTo(new Failure(receiver.address, false));
     }
-    Peer sender = new Peer(bucket, tls.withServerName("replicas.test"), false);
+    TestPeer sender = createPeer(bucket, tls.withServerName("replicas.test"), false);
     sender.sendMessages(receiver.address, List.of(createMessage(1 << 20)));
     sender.network.close();
 
@@ -510,8 +387,8 @@ class TcpNetworkTest {
         TlsSettings.forReplica(files.certificate(), files.privateKey())
             .withTrustedCertificates(files.certificate())
             .withServerName("replicas.test");
-    Peer receiver = new Peer(bucket, tls, false);
-    Peer sender = new Peer(bucket, tls, false);
+    TestPeer receiver = createPeer(bucket, tls, false);
+    TestPeer sender = createPeer(bucket, tls, false);
     // A record of 16 KiB with the first half of a ClientHello.
     byte[] record = Arrays.copyOf(HexFormat.of().parseHex("160301400001007fff"), 5 + (16 << 10));
     List<Socket> sockets = new ArrayList<>();
@@ -538,8 +415,8 @@ class TcpNetworkTest {
 
   @Test
   void namesTheAddressThatItCannotListenOn() {
-    Peer peer = new Peer(bucket, null, false);
-    Peer other = new Peer(bucket, null, false);
+    TestPeer peer = createPeer(bucket, null, false);
+    TestPeer other = createPeer(bucket, null, false);
 
     assertThatThrownBy(
             () ->
@@ -552,103 +429,13 @@ class TcpNetworkTest {
     assertThat(Transport.parseAddress("address", "[::1]:7400").host()).isEqualTo("::1");
   }
 
-  /** Uses an unknown field, so that the test does not depend on the membership messages. */
-  private static PeerMessage createMessage(int size) {
-    UnknownFieldSet.Field field =
-        UnknownFieldSet.Field.newBuilder()
-            .addLengthDelimited(ByteString.copyFrom(new byte[size]))
-            .build();
-    return PeerMessage.newBuilder()
-        .setUnknownFields(UnknownFieldSet.newBuilder().addField(999, field).build())
-        .build();
-  }
-
-  private static void writeFrame(Socket socket, byte[] frame) throws Exception {
-    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-    output.writeInt(frame.length);
-    output.write(frame);
-    CRC32C checksum = new CRC32C();
-    checksum.update(frame);
-    output.writeInt((int) checksum.getValue());
-  }
-
-  private static byte[] readFrame(Socket socket) throws Exception {
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    byte[] frame = input.readNBytes(input.readInt());
-    input.skipNBytes(Integer.BYTES);
-    return frame;
-  }
-
-  private final class Peer implements Network.Listener {
-    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-    final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-    final Metrics metrics = new Metrics();
-    final MemoryBudget memory = new MemoryBudget(320 << 20);
-    final EventLoop loop;
-    final PeerKeys keys;
-    final TcpNetwork network;
-    final String address;
-
-    Peer(NavigableMap<String, Found> objects, TlsSettings tls, boolean separateIoThreads) {
-      loop = new EventLoop(fatalErrors::add, separateIoThreads);
-      peers.add(this);
-      keys =
-          PeerKeys.publish(
-              loop,
-              new InMemoryObjectStore(objects, loop::executeUrgently, 1000),
-              ClusterRecord.getDefaultInstance());
-      network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, metrics, memory);
-      network.setListener(this);
-      address = "127.0.0.1:" + network.getPort();
-    }
-
-    void sendMessages(String target, List<PeerMessage> messages) {
-      loop.execute(() -> messages.forEach(message -> network.send(target, message)));
-    }
-
-    @Override
-    public void onMessage(PeerMessage message) {
-      events.add(message);
-    }
-
-    @Override
-    public void onConnectionFailure(String target, boolean refused) {
-      events.add(new Failure(target, refused));
-    }
-  }
-
-  @Test
-  @ExpectedFailure(message = "the payload is readable")
-  void encryptsPayloadWithoutCertificate() throws Exception {
-    Peer sender = new Peer(bucket, null, false);
-    Peer receiver = new Peer(bucket, null, false);
-    List<String> proxiedHex = new CopyOnWriteArrayList<>();
-    String proxyAddress =
-        startProxy(
-            receiver,
-            new CopyOnWriteArrayList<>(),
-            bytes -> {
-              proxiedHex.add(HexFormat.of().formatHex(bytes.getBytes()));
-              return bytes;
-            });
-
-    sender.sendMessages(proxyAddress, List.of(createMessage(400)));
-
-    assertThat(receiver.events.take()).isEqualTo(createMessage(400));
-    assertThat(
-            String.join("", proxiedHex)
-                .indexOf(HexFormat.of().formatHex(createMessage(400).toByteArray())))
-        .withFailMessage("the payload is readable")
-        .isNegative();
-  }
-
   @Test
   @ExpectedFailure(message = "the message of a peer with TLS")
   void connectsPeersWhileTlsIsTurnedOn(@TempDir Path directory) throws Exception {
     TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
-    Peer sender =
-        new Peer(bucket, TlsSettings.forReplica(files.certificate(), files.privateKey()), false);
-    Peer receiver = new Peer(bucket, null, false);
+    TestPeer sender =
+        createPeer(bucket, TlsSettings.forReplica(files.certificate(), files.privateKey()), false);
+    TestPeer receiver = createPeer(bucket, null, false);
 
     sender.sendMessages(receiver.address, List.of(createMessage(1)));
 

@@ -31,11 +31,6 @@ public final class TcpProxy implements AutoCloseable {
   private static final ChannelFutureListener CLOSE_ON_FAILURE =
       ChannelFutureListener.CLOSE_ON_FAILURE;
 
-  /** The challenge and the result, without which the source could not open a connection. */
-  private static final int HANDSHAKE_REPLY_COUNT = 2;
-
-  private static final int HANDSHAKE_REQUEST_COUNT = 1;
-
   private final InetSocketAddress target;
   private final boolean isToPeer;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
@@ -103,8 +98,7 @@ public final class TcpProxy implements AutoCloseable {
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
-      replyFilter =
-          new MessageFilter(inbound, format, HANDSHAKE_REPLY_COUNT, HANDSHAKE_REPLY_COUNT);
+      replyFilter = new MessageFilter(inbound, format, /* isFromInitiator= */ false);
       sourcePort = ((InetSocketAddress) inbound.remoteAddress()).getPort();
       proxyPort = ((InetSocketAddress) inbound.localAddress()).getPort();
     }
@@ -156,9 +150,7 @@ public final class TcpProxy implements AutoCloseable {
               outbound = attempt.channel();
               if (isToPeer) {
                 outbound.pipeline().addFirst(replyFilter);
-                requestFilter =
-                    new MessageFilter(
-                        outbound, format, HANDSHAKE_REQUEST_COUNT, /* exemptFrameCount= */ 0);
+                requestFilter = new MessageFilter(outbound, format, /* isFromInitiator= */ true);
                 requestFilter.setHolding(areRequestsHeld);
                 inbound.pipeline().addFirst(requestFilter);
               }

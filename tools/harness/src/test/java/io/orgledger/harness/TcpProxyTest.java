@@ -114,6 +114,34 @@ class TcpProxyTest {
     }
   }
 
+  @Test
+  void holdsTlsRecordsAfterTheHandshakeAndCarriesTheOtherDirection() throws Exception {
+    try (var server = new ServerSocket(0, 1, LOOPBACK);
+        var unused = startProxy(server, /* isToPeer= */ true);
+        var source = new Socket(LOOPBACK, port)) {
+      accepted.get().setReplyBlocked(true).get();
+      accepted.get().setBlocked(false).get();
+      try (Socket target = server.accept()) {
+        byte[] hello = {22, 3, 3, 0, 1, 7};
+        byte[] encrypted = {23, 3, 3, 0, 2, 8, 9};
+        transferFrame(createFrame("framemac", 4), target, source);
+        transferFrame(createFrame("proof", 4), source, target);
+        transferFrame(createFrame("result", 4), target, source);
+        transferFrame(hello, source, target);
+        transferFrame(hello, target, source);
+        transferFrame(encrypted, target, source);
+        transferFrame(encrypted, source, target);
+
+        target.getOutputStream().write(encrypted);
+        assertThat(new DataInputStream(source.getInputStream()).readInt()).isEqualTo(-1);
+        transferFrame(encrypted, source, target);
+        target.shutdownOutput();
+        accepted.get().setReplyBlocked(false).get();
+        assertThat(source.getInputStream().readAllBytes()).isEqualTo(encrypted);
+      }
+    }
+  }
+
   private static byte[] createFrame(String text, int trailerBytes) {
     return ByteBuffer.allocate(Integer.BYTES + text.length() + trailerBytes)
         .putInt(text.length())
