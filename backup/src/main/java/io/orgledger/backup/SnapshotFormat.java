@@ -118,6 +118,12 @@ final class SnapshotFormat {
     if (request.old()) {
       json.putBoolean("old", true);
     }
+    if (request.round() != 0) {
+      json.putNumber("round", request.round());
+    }
+    if (request.submissionTag() != 0) {
+      json.putNumber("submission", request.submissionTag());
+    }
   }
 
   static void applyLine(JsonFields line, ImportTransaction transaction, Totals totals) {
@@ -174,7 +180,16 @@ final class SnapshotFormat {
   }
 
   private static SavedRequest parseRequest(JsonFields item) {
-    item.allowOnly("request", "hash", "version", "timestamp_ms", "result", "rejected", "old");
+    item.allowOnly(
+        "request",
+        "hash",
+        "version",
+        "timestamp_ms",
+        "result",
+        "rejected",
+        "old",
+        "round",
+        "submission");
     String fingerprint = getHexDigits(item, "request", 24);
     return new SavedRequest(
         new RequestId(
@@ -185,7 +200,9 @@ final class SnapshotFormat {
         item.getInteger("version"),
         item.has("result") ? decodeBytes(item, "result") : new byte[0],
         item.has("rejected") && item.getBoolean("rejected"),
-        item.has("old") && item.getBoolean("old"));
+        item.has("old") && item.getBoolean("old"),
+        item.has("round") ? item.getInteger("round") : 0,
+        item.has("submission") ? item.getInteger("submission") : 0);
   }
 
   private static Timer parseTimer(JsonFields item) {

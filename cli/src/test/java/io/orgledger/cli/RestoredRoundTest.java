@@ -13,8 +13,12 @@ import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.usage.Usage;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +48,49 @@ class RestoredRoundTest {
         assertThat(readRound(target, org)).as(org).isGreaterThan(highestRound);
       }
     }
+  }
+
+  @Test
+  void restoreKeepsRoundAndSubmissionTagOfEachRequestId() throws Exception {
+    Path backup = directory.resolve("backup.jsonl");
+    Path secondBackup = directory.resolve("second.jsonl");
+    TransactionRequest request =
+        TransactionRequest.newBuilder()
+            .addOperations(EntryOperation.newBuilder().setName("name").setPutJson("1"))
+            .build();
+    try (var source = new TestDeployment(directory.resolve("source"));
+        var target = new TestDeployment(directory.resolve("target"))) {
+      for (int round = 1; round <= 2; round++) {
+        try (Replica replica = startReplica(source)) {
+          replica.submit("acme", RequestId.of("id-" + round), Transactions.APPLY, request).join();
+        }
+      }
+      expectJson(0, source.runCommand("export", "--json", backup.toString()));
+
+      expectJson(0, target.runCommand("import", "--json", backup.toString()));
+
+      expectJson(0, target.runCommand("export", "--json", secondBackup.toString()));
+      assertThat(listSubmissionTags(secondBackup)).hasSize(2).isEqualTo(listSubmissionTags(backup));
+      try (Replica replica = startReplica(target)) {
+        for (int round = 1; round <= 2; round++) {
+          WriteResult<?> retry =
+              replica
+                  .submit("acme", RequestId.of("id-" + round), Transactions.APPLY, request)
+                  .join();
+          assertThat(retry.status()).isEqualTo(WriteResult.Status.DUPLICATE);
+          assertThat(retry.round()).isEqualTo(round);
+        }
+      }
+    }
+  }
+
+  private static List<String> listSubmissionTags(Path backup) throws Exception {
+    return Pattern.compile("\"submission\":[0-9]+")
+        .matcher(Files.readString(backup))
+        .results()
+        .map(MatchResult::group)
+        .sorted()
+        .toList();
   }
 
   @Test

@@ -11,6 +11,8 @@ package io.orgledger.api;
  *     the library's own encoding
  * @param old whether it is known to be saved over 24 hours ago, so that only a request with the
  *     same timestamp need be recognized. Otherwise its 24 hours start again at the import
+ * @param round the round that saved the write, or 0 if it is unknown
+ * @param submissionTag 40 bits that identify the call that made the write, or 0 if it is unknown
  */
 public record SavedRequest(
     RequestId requestId,
@@ -18,9 +20,22 @@ public record SavedRequest(
     long version,
     byte[] result,
     boolean rejected,
-    boolean old) {
+    boolean old,
+    long round,
+    long submissionTag) {
   /** The hash of an id whose content is unknown: any request with that id is a duplicate. */
   public static final long ANY_HASH = 0;
+
+  /** Describes a request whose round and submission are unknown. */
+  public SavedRequest(
+      RequestId requestId,
+      long requestHash,
+      long version,
+      byte[] result,
+      boolean rejected,
+      boolean old) {
+    this(requestId, requestHash, version, result, rejected, old, 0, 0);
+  }
 
   /** Describes a request that may be recent. */
   public SavedRequest(

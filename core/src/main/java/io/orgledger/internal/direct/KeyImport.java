@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -204,15 +205,14 @@ final class KeyImport {
         });
   }
 
-  /** Ignores the results, which an export omits once their ids have expired. */
+  /** Ignores what an export can lack: the results of expired ids, rounds and submission tags. */
   private boolean includesContent(List<StoredRequest> storedRejections) {
     Iterable<StoredRequest> imported = content.rejections();
+    UnaryOperator<StoredRequest> normalize = request -> request.withoutResult().withoutOrigin();
     return imported != null
         && StreamSupport.stream(imported.spliterator(), false)
-            .map(StoredRequest::withoutResult)
-            .allMatch(
-                Set.copyOf(storedRejections.stream().map(StoredRequest::withoutResult).toList())
-                    ::contains);
+            .map(normalize)
+            .allMatch(Set.copyOf(storedRejections.stream().map(normalize).toList())::contains);
   }
 
   /**

@@ -217,6 +217,8 @@ final class KeyScan {
         request.version(),
         request.result().toByteArray(),
         request.rejected(),
-        old);
+        old,
+        request.round(),
+        request.submissionTag());
   }
 }

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** An external merge sort of one key's request ids, whose number has no limit. */
 final class RequestSpool implements ImportedState.SortedRequests {
   private static final int MAX_HEAP_BYTES = 8 << 20;
-  private static final int REQUEST_HEAP_BYTES = 64;
-  private static final int RECORD_BYTES = 4 * Long.BYTES + 2 * Integer.BYTES + 1;
+  private static final int REQUEST_HEAP_BYTES = 80;
+  private static final int RECORD_BYTES = 6 * Long.BYTES + 2 * Integer.BYTES + 1;
 
   private static final Comparator<StoredRequest> ID_ORDER =
       Comparator.comparingLong(StoredRequest::timestampMillis)
@@ -92,7 +92,10 @@ final class RequestSpool implements ImportedState.SortedRequests {
         .putLong(request.version())
         .putInt(request.result().size());
     request.result().copyTo(output);
-    output.put((byte) (request.rejected() ? 1 : 0));
+    output
+        .put((byte) (request.rejected() ? 1 : 0))
+        .putLong(request.round())
+        .putLong(request.submissionTag());
   }
 
   private static StoredRequest readRecord(ByteBuffer input) {
@@ -103,7 +106,9 @@ final class RequestSpool implements ImportedState.SortedRequests {
         input.getLong(),
         input.getLong(),
         ByteString.copyFrom(input, input.getInt()),
-        input.get() != 0);
+        input.get() != 0,
+        input.getLong(),
+        input.getLong());
   }
 
   @Override

@@ -187,6 +187,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       throw new IllegalArgumentException(
           "version of a request must be positive, got " + request.version());
     }
+    checkRange("round", request.round(), StoredRequest.MAX_ROUND);
+    checkRange("submissionTag", request.submissionTag(), StoredRequest.MAX_TAG);
     RequestId id = request.requestId();
     StoredRequest stored =
         new StoredRequest(
@@ -196,7 +198,9 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             id.timestampMillis() == null ? StoredRequest.NO_TIMESTAMP : id.timestampMillis(),
             request.version(),
             ByteString.copyFrom(request.result()),
-            request.rejected());
+            request.rejected(),
+            getFeatureLevel() >= 3 ? request.round() : 0,
+            request.submissionTag());
     maxRequestVersion = Math.max(maxRequestVersion, request.version());
     requestCount++;
     hasAppliedRequest |= !request.rejected();
@@ -206,6 +210,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       oldRequests.add(stored);
     }
     return stored;
+  }
+
+  private static void checkRange(String name, long value, long maxValue) {
+    if (value < 0 || value > maxValue) {
+      throw new IllegalArgumentException(
+          name + " of a request must be from 0 to " + maxValue + ", got " + value);
+    }
   }
 
   @Override

@@ -30,8 +30,8 @@ public final class Messages {
   }
 
   /**
-   * Encodes one call of an application. The holder that applies it answers all resends of the
-   * returned request as saved.
+   * Encodes one call of an application. Every holder answers the resends of the returned request as
+   * saved.
    *
    * @param submissionId a new random number
    */

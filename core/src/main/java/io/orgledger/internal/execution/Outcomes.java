@@ -60,6 +60,14 @@ final class Outcomes {
     return new Completed(response, null);
   }
 
+  /** A duplicate repeats the round of the first answer. */
+  static Response.Builder newDuplicateResponse(
+      long currentRound, RequestLookup.Duplicate duplicate) {
+    long round = duplicate.round() == 0 ? currentRound : duplicate.round();
+    return newResponse(Status.STATUS_DUPLICATE, round, duplicate.version())
+        .setSameSubmission(duplicate.isSameSubmission());
+  }
+
   static Response.Builder newResponse(Status status, long round, long version) {
     return Response.newBuilder().setStatus(status).setRound(round).setVersion(version);
   }

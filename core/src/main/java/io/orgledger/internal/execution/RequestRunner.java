@@ -27,15 +27,11 @@ import java.util.Set;
  * has saved.
  */
 final class RequestRunner {
-  private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
-
   private final TimeSource timeSource;
   private final ClusterStatus cluster;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
   private final RenamedCommands renamedCommands;
-  private final AppliedSubmissions submissions =
-      new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
 
   private record Trial(boolean hasReadTime, boolean isRejected) {}
 
@@ -83,7 +79,7 @@ final class RequestRunner {
         if (findWithHash(state, request, StoredRequest.toRemovedResultHash(hash), nowMillis, pins)
             instanceof RequestLookup.Duplicate removed) {
           return Outcomes.createErasedAnswer(
-              Outcomes.newResponse(Status.STATUS_DUPLICATE, round, removed.version()),
+              Outcomes.newDuplicateResponse(round, removed),
               removed,
               "had expired or was erased before a restore");
         }
@@ -95,9 +91,7 @@ final class RequestRunner {
     }
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
       long version = duplicate.version();
-      Response.Builder response =
-          Outcomes.newResponse(Status.STATUS_DUPLICATE, round, version)
-              .setSameSubmission(submissions.contains(request.getSubmissionId(), round, version));
+      Response.Builder response = Outcomes.newDuplicateResponse(round, duplicate);
       boolean hasNoResult =
           request.getDiscardsResult() || (matchesAnyHash && duplicate.result().isEmpty());
       if (hasNoResult && !duplicate.rejected()) {
@@ -181,6 +175,7 @@ final class RequestRunner {
       Request request,
       PagePins pins) {
 
+    long storedRound = transaction.getFeatureLevel() >= 3 ? round : 0;
     ByteString result;
     boolean rejected = false;
     try {
@@ -189,7 +184,8 @@ final class RequestRunner {
           && runTrial(command, transaction.restartTransaction(pins), request, pins).hasReadTime()) {
         return createSkewError(round, state, time);
       }
-      result = Writes.applyCommand(command, transaction, request.getInput(), request, pins);
+      result =
+          Writes.applyCommand(command, transaction, request.getInput(), request, storedRound, pins);
     } catch (WriteRefusedException e) {
       return Outcomes.createError(
           Status.STATUS_UNAVAILABLE,
@@ -219,13 +215,15 @@ final class RequestRunner {
       if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
         throw e;
       }
-      result = SavedRejections.applyRejection(state, request, e, transaction.time.latestMillis());
+      result =
+          SavedRejections.applyRejection(
+              state, request, storedRound, e, transaction.time.latestMillis());
       rejected = true;
     }
     if (result == null) {
       return Outcomes.PAGE_MISS;
     }
-    submissions.add(request.getSubmissionId(), round, state.getVersion());
+
     return Outcomes.createWriteAnswer(
         Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
   }

@@ -21,7 +21,7 @@ final class SavedRejections {
 
   /** Applies the write that saves {@code rejection} under the id, and returns its result. */
   static ByteString applyRejection(
-      KeyState state, Request request, RejectedException rejection, long nowMillis) {
+      KeyState state, Request request, long round, RejectedException rejection, long nowMillis) {
     ByteString result =
         StoredRejection.newBuilder()
             .setCode(Writes.truncateError(rejection.getCode()))
@@ -30,7 +30,7 @@ final class SavedRejections {
             .toByteString();
     state.applyWrite(
         List.of(),
-        List.of(StoredRequest.of(request, result, /* rejected= */ true)),
+        List.of(StoredRequest.of(request, result, /* rejected= */ true, round)),
         nowMillis,
         state.getNextDueMillis());
     return result;

@@ -79,7 +79,7 @@ final class TimerRunner {
       ByteString input = Payloads.readInput(transaction.overlay, id, timer);
       transaction.startFiring(id, timer, input);
       try {
-        if (Writes.applyCommand(command, transaction, input, null, pins) == null) {
+        if (Writes.applyCommand(command, transaction, input, null, /* round= */ 0, pins) == null) {
           return false;
         }
         limiter.recordFiring(transaction.getKey(), id, timer.getCommand());

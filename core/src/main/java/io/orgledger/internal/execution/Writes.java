@@ -18,8 +18,8 @@ final class Writes {
   private Writes() {}
 
   /**
-   * Runs {@code command} and applies its changes, with the id of {@code request} if there is one.
-   * Returns the result, or null after a page miss.
+   * Runs {@code command} and applies its changes, with the id of {@code request} if there is one,
+   * whose record gets {@code round}. Returns the result, or null after a page miss.
    *
    * @throws RejectedException if nothing was applied for another reason
    */
@@ -28,6 +28,7 @@ final class Writes {
       StateTransaction transaction,
       ByteString input,
       @Nullable Request request,
+      long round,
       PagePins pins) {
     try {
       ByteString result = command.run(transaction, input, pins);
@@ -40,7 +41,10 @@ final class Writes {
               ? List.of()
               : List.of(
                   StoredRequest.of(
-                      request, request.getDiscardsResult() ? ByteString.EMPTY : result));
+                      request,
+                      request.getDiscardsResult() ? ByteString.EMPTY : result,
+                      /* rejected= */ false,
+                      round));
       try {
         transaction.applyWithinLimits(result, requests, pins);
       } catch (PageMissException e) {

@@ -11,6 +11,7 @@ public final class HeadMetadata {
   private final long nonce;
   private final long putCount;
   private final PastRounds pastRounds;
+  private final boolean idsHaveRounds;
   private final String etag;
 
   public HeadMetadata(StoredHead stored) {
@@ -21,6 +22,7 @@ public final class HeadMetadata {
     nonce = head.getNonce();
     putCount = head.getPutCount();
     pastRounds = PastRounds.fromHead(head);
+    idsHaveRounds = head.getIdsHaveRounds();
     etag = stored.etag();
   }
 
@@ -28,7 +30,7 @@ public final class HeadMetadata {
     return etag;
   }
 
-  /** Returns the round that saved {@code version} or, if the head has dropped it, a later one. */
+  /** See {@link PastRounds#findRound}, for a {@code version} whose id record has no round. */
   public long findRound(long version) {
     return pastRounds.findRound(version, round);
   }
@@ -42,6 +44,7 @@ public final class HeadMetadata {
         .setLogId(logId)
         .setNonce(nonce)
         .setPutCount(putCount)
+        .setIdsHaveRounds(idsHaveRounds)
         .setSnapshot(snapshot)
         .build();
   }

@@ -5,6 +5,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
@@ -47,8 +48,7 @@ public final class HeadStore {
         ended.getLastVersion(),
         finalState.getVersion());
     PastRounds pastRounds = PastRounds.fromHead(previous);
-    // The versions of an imported key were saved by no round of this bucket.
-    if (previous.getLogId() != 0) {
+    if (!previous.getIdsHaveRounds()) {
       pastRounds = pastRounds.withRound(previous.getRound(), finalState.getVersion());
     }
     Head head =
@@ -57,6 +57,7 @@ public final class HeadStore {
             .setKey(previous.getKey())
             .setRound(Math.max(minRound, previous.getRound() + 1))
             .setLogId(logId)
+            .setIdsHaveRounds(store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3))
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
             .setSnapshot(finalState.encodeSnapshot())

@@ -3,8 +3,8 @@ package io.orgledger.internal.head;
 import io.orgledger.internal.proto.Head;
 
 /**
- * The last version of each recent round that saved a write, so that a duplicate can have the round
- * of its first answer. One pair per takeover is much smaller than a round in each request id.
+ * The last version of each recent round whose id records may lack the round, since it started below
+ * feature level 3 or is an import. From that level on, takeovers add nothing to it.
  *
  * @param pairs a round, then its last version; newest first
  */

@@ -94,9 +94,11 @@ final class OutcomeCommitter {
     return confirmation != null && confirmation.isFor(listing) ? confirmation : null;
   }
 
-  /** A duplicate repeats the first answer, which an earlier round may have given. */
+  /**
+   * A duplicate whose id record has no round arrives with the current one; the head has its own.
+   */
   private static Response restoreFirstRound(HeldKey held, Response response) {
-    if (response.getStatus() != Status.STATUS_DUPLICATE) {
+    if (response.getStatus() != Status.STATUS_DUPLICATE || response.getRound() != held.getRound()) {
       return response;
     }
     long firstRound = held.getHead().findRound(response.getVersion());

@@ -3,27 +3,31 @@ package io.orgledger.internal.page;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.proto.IdBlock;
-import io.orgledger.internal.store.CorruptObjectException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only list of request ids with their results, packed as they are stored. A record has 32
- * little-endian bytes: the id (8 and 4), the request hash (8), the timestamp field (6) and the
- * version field (6).
+ * An append-only list of request ids with their results. In memory a record has 44 little-endian
+ * bytes: the id (8 and 4), the request hash (8), the timestamp field (6), the version field (6),
+ * the submission tag (6) and the round (6).
  */
 public final class IdRecords implements Page {
+  /** The stored size of a record without a round, and the estimate for one with a round. */
   public static final int RECORD_BYTES = 32;
 
+  static final int ID_AND_HASH_BYTES = 20;
+
+  private static final int SLOT_BYTES = 44;
+  private static final int TAG_OFFSET = 32;
+  private static final int ROUND_OFFSET = 38;
   private static final int ID_LOW_OFFSET = 8;
   private static final int HASH_OFFSET = 12;
   private static final int TIMESTAMP_OFFSET = 20;
   private static final int VERSION_OFFSET = 26;
-  private static final long FIELD_MASK = (1L << 48) - 1;
 
   /** The timestamp field is 0 without a timestamp, else its biased value, plus the late flag. */
   private static final long TIMESTAMP_BIAS = 1L << 40;
@@ -48,13 +52,7 @@ public final class IdRecords implements Page {
   private @Nullable ByteString[] results = NO_RESULTS;
 
   public IdRecords(int capacity) {
-    bytes = new byte[Math.multiplyExact(capacity, RECORD_BYTES)];
-  }
-
-  public static IdRecords decode(String objectName, IdBlock block) throws CorruptObjectException {
-    IdRecords records = new IdRecords(block.getRecords().size() / RECORD_BYTES);
-    records.appendBlock(objectName, block);
-    return records;
+    bytes = new byte[Math.multiplyExact(capacity, SLOT_BYTES)];
   }
 
   /** Returns the uniform, non-negative key that orders ids in runs; part of the storage format. */
@@ -72,7 +70,7 @@ public final class IdRecords implements Page {
    */
   public void append(StoredRequest request, long version, boolean late) {
     reserve(1);
-    int offset = count * RECORD_BYTES;
+    int offset = count * SLOT_BYTES;
     long timestamp = encodeTimestamp(request.timestampMillis()) | (late ? LATE_FLAG : 0);
     long versionField = version | (request.rejected() ? REJECTED_FLAG : 0);
     LONG.set(bytes, offset, request.idHigh());
@@ -80,6 +78,8 @@ public final class IdRecords implements Page {
     LONG.set(bytes, offset + HASH_OFFSET, request.requestHash());
     LONG.set(bytes, offset + TIMESTAMP_OFFSET, timestamp | versionField << 48);
     INT.set(bytes, offset + VERSION_OFFSET + Short.BYTES, (int) (versionField >>> Short.SIZE));
+    LONG.set(bytes, offset + TAG_OFFSET, request.submissionTag() | request.round() << 48);
+    INT.set(bytes, offset + ROUND_OFFSET + Short.BYTES, (int) (request.round() >>> Short.SIZE));
     setResult(count++, request.result());
   }
 
@@ -98,39 +98,28 @@ public final class IdRecords implements Page {
 
   public void appendWithoutResult(IdRecords source, int index) {
     reserve(1);
-    System.arraycopy(source.bytes, index * RECORD_BYTES, bytes, count * RECORD_BYTES, RECORD_BYTES);
+    System.arraycopy(source.bytes, index * SLOT_BYTES, bytes, count * SLOT_BYTES, SLOT_BYTES);
     count++;
   }
 
-  public void appendBlock(String objectName, IdBlock block) throws CorruptObjectException {
-    int blockCount = block.getRecords().size() / RECORD_BYTES;
-    if (block.getRecords().size() % RECORD_BYTES != 0
-        || block.getResultIndexesCount() != block.getResultsCount()) {
-      throw new CorruptObjectException(objectName, "id block has a partial record or result");
+  /** Appends records of {@link #RECORD_BYTES}, which have no round and no submission tag. */
+  void appendFixedRecords(ByteString encoded) {
+    reserve(encoded.size() / RECORD_BYTES);
+    ByteBuffer input = encoded.asReadOnlyByteBuffer();
+    while (input.hasRemaining()) {
+      input.get(bytes, count++ * SLOT_BYTES, RECORD_BYTES);
     }
-    int previousIndex = -1;
-    for (int result = 0; result < block.getResultsCount(); result++) {
-      int index = block.getResultIndexes(result);
-      if (index <= previousIndex || index >= blockCount) {
-        throw new CorruptObjectException(objectName, "invalid result index " + index);
-      }
-      setResult(count + index, block.getResults(result));
-      previousIndex = index;
-    }
-    reserve(blockCount);
-    block.getRecords().copyTo(bytes, count * RECORD_BYTES);
-    count += blockCount;
   }
 
-  private void reserve(int addedCount) {
-    int length = Math.multiplyExact(count + addedCount, RECORD_BYTES);
+  void reserve(int addedCount) {
+    int length = Math.multiplyExact(count + addedCount, SLOT_BYTES);
     if (length > bytes.length) {
       // Less than doubling, because 5,000 keys each keep a buffer.
-      bytes = Arrays.copyOf(bytes, length + (count / 2 + 8) * RECORD_BYTES);
+      bytes = Arrays.copyOf(bytes, length + (count / 2 + 8) * SLOT_BYTES);
     }
   }
 
-  private void setResult(int index, ByteString result) {
+  void setResult(int index, ByteString result) {
     if (!result.isEmpty()) {
       if (index >= results.length) {
         results = Arrays.copyOf(results, index + index / 2 + 1);
@@ -149,39 +138,30 @@ public final class IdRecords implements Page {
     }
   }
 
-  /** Encodes the records from {@code start} (inclusive) to {@code end} (exclusive). */
-  public IdBlock encode(int start, int end) {
-    IdBlock.Builder block =
-        IdBlock.newBuilder()
-            .setRecords(
-                UnsafeByteOperations.unsafeWrap(
-                    bytes, start * RECORD_BYTES, (end - start) * RECORD_BYTES));
-    for (int index = start; index < Math.min(end, results.length); index++) {
-      ByteString result = results[index];
-      if (result != null) {
-        block.addResultIndexes(index - start).addResults(result);
-      }
-    }
-    return block.build();
+  /** Returns whether a record from {@code start} on may have a result. */
+  boolean mayHaveResult(int start) {
+    return resultBytes > 0 && start < results.length;
   }
 
-  /** Appends the encoded {@link IdBlock} of the records from {@code start} on to {@code output}. */
-  public void writeBlock(int start, WireBuffer output) {
-    if (resultBytes > 0 && start < results.length) {
-      output.writeBytes(encode(start, count).toByteString());
-    } else {
-      output.writeBytesField(
-          IdBlock.RECORDS_FIELD_NUMBER,
-          bytes,
-          start * RECORD_BYTES,
-          (count - start) * RECORD_BYTES);
+  void writeFixedRecords(int start, int end, WireBuffer output) {
+    int target = output.allocateBytes((end - start) * RECORD_BYTES);
+    for (int index = start; index < end; index++, target += RECORD_BYTES) {
+      System.arraycopy(bytes, index * SLOT_BYTES, output.getArray(), target, RECORD_BYTES);
     }
+  }
+
+  void writeIdAndHash(int index, WireBuffer output) {
+    output.writeBytes(bytes, index * SLOT_BYTES, ID_AND_HASH_BYTES);
+  }
+
+  void writeSubmissionTag(int index, WireBuffer output) {
+    output.writeBytes(bytes, index * SLOT_BYTES + TAG_OFFSET, StoredRequest.TAG_BYTES);
   }
 
   /** Returns the records from {@code start} to {@code end}, which later appends do not affect. */
   public IdRecords copyRange(int start, int end) {
     IdRecords copy = new IdRecords(0);
-    copy.bytes = Arrays.copyOfRange(bytes, start * RECORD_BYTES, end * RECORD_BYTES);
+    copy.bytes = Arrays.copyOfRange(bytes, start * SLOT_BYTES, end * SLOT_BYTES);
     copy.count = end - start;
     for (int index = start; index < Math.min(end, results.length); index++) {
       copy.setResult(index - start, getResult(index));
@@ -221,7 +201,7 @@ public final class IdRecords implements Page {
   public int touchLast() {
     return count == 0
         ? 0
-        : bytes[count * RECORD_BYTES - 1] + bytes[Math.max(0, (count - 1) * RECORD_BYTES - 1)];
+        : bytes[count * SLOT_BYTES - 1] + bytes[Math.max(0, (count - 1) * SLOT_BYTES - 1)];
   }
 
   public int getCount() {
@@ -247,15 +227,15 @@ public final class IdRecords implements Page {
   }
 
   long getIdHigh(int index) {
-    return (long) LONG.get(bytes, index * RECORD_BYTES);
+    return (long) LONG.get(bytes, index * SLOT_BYTES);
   }
 
   int getIdLow(int index) {
-    return (int) INT.get(bytes, index * RECORD_BYTES + ID_LOW_OFFSET);
+    return (int) INT.get(bytes, index * SLOT_BYTES + ID_LOW_OFFSET);
   }
 
   public long getRequestHash(int index) {
-    return (long) LONG.get(bytes, index * RECORD_BYTES + HASH_OFFSET);
+    return (long) LONG.get(bytes, index * SLOT_BYTES + HASH_OFFSET);
   }
 
   public long getSortKey(int index) {
@@ -271,11 +251,28 @@ public final class IdRecords implements Page {
   }
 
   private long getVersionField(int index) {
-    return (long) LONG.get(bytes, (index + 1) * RECORD_BYTES - Long.BYTES) >>> Short.SIZE;
+    return getField(index, VERSION_OFFSET);
+  }
+
+  long getRound(int index) {
+    return getField(index, ROUND_OFFSET);
+  }
+
+  long getSubmissionTag(int index) {
+    return getField(index, TAG_OFFSET);
+  }
+
+  boolean isLate(int index) {
+    return (getTimestampField(index) & LATE_FLAG) != 0;
+  }
+
+  /** Reads the 6 bytes at {@code offset}, and no byte after them. */
+  private long getField(int index, int offset) {
+    return (long) LONG.get(bytes, index * SLOT_BYTES + offset - Short.BYTES) >>> Short.SIZE;
   }
 
   private long getTimestampField(int index) {
-    return (long) LONG.get(bytes, index * RECORD_BYTES + TIMESTAMP_OFFSET) & FIELD_MASK;
+    return getField(index, TIMESTAMP_OFFSET);
   }
 
   public long getTimestampMillis(int index) {
@@ -294,7 +291,7 @@ public final class IdRecords implements Page {
     return firstVersion;
   }
 
-  private ByteString getResult(int index) {
+  ByteString getResult(int index) {
     ByteString result = index < results.length ? results[index] : null;
     return result == null ? ByteString.EMPTY : result;
   }
@@ -308,8 +305,10 @@ public final class IdRecords implements Page {
             getTimestampMillis(index),
             getVersion(index),
             getResult(index),
-            isRejected(index)),
-        (getTimestampField(index) & LATE_FLAG) != 0);
+            isRejected(index),
+            getRound(index),
+            getSubmissionTag(index)),
+        isLate(index));
   }
 
   /** A decoded record. */

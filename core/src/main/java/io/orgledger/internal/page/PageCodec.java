@@ -30,7 +30,7 @@ public final class PageCodec {
       case VALUE -> new Page.Value(openFrame(address, body, ContentCase.VALUE).getValue());
       case ID_FILTER -> decodeFilter(address, body);
       case ID_BLOCK ->
-          IdRecords.decode(name, openFrame(address, body, ContentCase.BLOCK).getBlock());
+          IdBlockCodec.decodeBlock(name, openFrame(address, body, ContentCase.BLOCK).getBlock());
       case ID_PAGE -> decodeIdPage(address, body);
     };
   }
@@ -58,7 +58,8 @@ public final class PageCodec {
           body.substring(
               filterLength + filter.getBlockOffset(block),
               filterLength + filter.getBlockOffset(block + 1));
-      records.appendBlock(name, openFrame(address, frame, ContentCase.BLOCK).getBlock());
+      IdBlockCodec.appendBlock(
+          name, openFrame(address, frame, ContentCase.BLOCK).getBlock(), records);
     }
     if (!filter.matches(records)) {
       throw new CorruptObjectException(name, "ids are out of order or differ from the filter");

@@ -43,6 +43,11 @@ final class IdMatcher {
             || stored.timestampMillis() == request.getIdTimestampMillis());
   }
 
+  static boolean hasSameSubmission(Request request, StoredRequest stored) {
+    return stored.submissionTag() != 0
+        && stored.submissionTag() == StoredRequest.computeSubmissionTag(request);
+  }
+
   private static int computeRank(Request request, IdRecords.Match match) {
     if (match.request().requestHash() != request.getRequestHash()) {
       return SAME_ID;

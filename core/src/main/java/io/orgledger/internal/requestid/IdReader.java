@@ -77,7 +77,12 @@ public final class IdReader {
         return new RequestLookup.Undecided();
       }
       return IdMatcher.hasSameContent(request, stored)
-          ? new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected())
+          ? new RequestLookup.Duplicate(
+              stored.version(),
+              stored.result(),
+              stored.rejected(),
+              stored.round(),
+              IdMatcher.hasSameSubmission(request, stored))
           : new RequestLookup.Conflict(stored.version());
     }
     String refusal = IdWindows.findRefusal(timestampMillis, nowMillis, floorMillis);

@@ -2,6 +2,7 @@ package io.orgledger.internal.requestid;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.IdBlockCodec;
 import io.orgledger.internal.page.IdPageFilter;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.Page;
@@ -291,7 +292,9 @@ public final class IdRunWriter {
         sizeBytes += output.getSizeBytes(end++);
       }
       ByteString frame =
-          PageCodec.encodeFrame(pageId, PageFrame.newBuilder().setBlock(output.encode(start, end)));
+          PageCodec.encodeFrame(
+              pageId,
+              PageFrame.newBuilder().setBlock(IdBlockCodec.encodeBlock(output, start, end)));
       filter.addBlockIdCounts(end - start).addBlockLengths(frame.size());
       frames.add(frame);
       start = end;

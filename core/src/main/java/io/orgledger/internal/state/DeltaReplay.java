@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.page.IdBlockCodec;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.Item;
 import io.orgledger.internal.page.StateSettings;
@@ -38,7 +39,7 @@ final class DeltaReplay {
               + version);
     }
     checkVersion(source, lastVersion);
-    IdRecords records = IdRecords.decode(source, delta.getIds());
+    IdRecords records = IdBlockCodec.decodeBlock(source, delta.getIds());
     long nextVersion = lastVersion;
     for (int index = records.getCount() - 1; index >= 0; index--) {
       if (records.getVersion(index) > nextVersion) {

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.page.Checkpoint;
 import io.orgledger.internal.page.CheckpointResult;
 import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.IdBlockCodec;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.IdWindows;
 import io.orgledger.internal.page.Item;
@@ -184,7 +185,7 @@ final class PagedKeyState implements KeyState {
     int firstId = ids.findFirstAfter(afterVersion);
     if (firstId < ids.getRecords().getCount()) {
       int idsStart = output.beginField(Delta.IDS_FIELD_NUMBER);
-      ids.getRecords().writeBlock(firstId, output);
+      IdBlockCodec.writeBlock(ids.getRecords(), firstId, output);
       output.endField(idsStart);
     }
     output.writeVarintField(
@@ -322,7 +323,7 @@ final class PagedKeyState implements KeyState {
     Delta.Builder buffer = encodeHeader().setItems(items).setCleared(entries.hidesTree());
     IdRecords records = ids.getRecords();
     if (records.getCount() > 0) {
-      buffer.setIds(records.encode(0, records.getCount()));
+      buffer.setIds(IdBlockCodec.encodeBlock(records, 0, records.getCount()));
     }
     return encodeSnapshot(layout, buffer, getCompletedErasure());
   }
@@ -498,8 +499,7 @@ final class PagedKeyState implements KeyState {
         && !duplicate.result().isEmpty()) {
       format1Search.searchRuns(layout.idRuns(), duplicate.version(), pins);
       if (duplicate.version() < getErasure().getVersion()) {
-        return new RequestLookup.Duplicate(
-            duplicate.version(), ByteString.EMPTY, duplicate.rejected());
+        return duplicate.withoutResult();
       }
     }
     return lookup;
@@ -688,7 +688,7 @@ final class PagedKeyState implements KeyState {
         result -> {
           buffer.setItems(result.items().encode());
           if (result.flushedIdCount() < capture.idCount()) {
-            buffer.setIds(records.encode(0, capture.idCount()));
+            buffer.setIds(IdBlockCodec.encodeBlock(records, 0, capture.idCount()));
           }
           long idBytes = buffer.hasIds() ? capture.idBytes() : 0;
           Snapshot snapshot = encodeSnapshot(result.layout(), buffer, completedErasure);

@@ -1,6 +1,7 @@
 package io.orgledger.internal.state;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.IdBlockCodec;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.IdBlock;
@@ -43,14 +44,15 @@ final class SnapshotReplay {
     long version = buffer.getLastVersion();
     DeltaReplay.checkVersion(headName, version);
 
-    int idBytes = buffer.getIds().getRecords().size();
+    int idCount = IdBlockCodec.countRecords(headName, buffer.getIds());
     int clearIndex = -1;
     for (int index = 0; index < deltas.size(); index++) {
-      idBytes += deltas.get(index).getIds().getRecords().size();
+      idCount +=
+          IdBlockCodec.countRecords(DeltaReplay.describeSource(key), deltas.get(index).getIds());
       clearIndex = deltas.get(index).getCleared() ? index : clearIndex;
     }
-    ids = new IdRecords(idBytes / IdRecords.RECORD_BYTES);
-    ids.appendBlock(headName, buffer.getIds());
+    ids = new IdRecords(idCount);
+    IdBlockCodec.appendBlock(headName, buffer.getIds(), ids);
     if (ids.getCount() > 0 && ids.getVersion(ids.getCount() - 1) > version) {
       throw new CorruptObjectException(headName, "an id is newer than version " + version);
     }

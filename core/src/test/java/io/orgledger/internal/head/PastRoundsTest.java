@@ -2,7 +2,6 @@ package io.orgledger.internal.head;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Head;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,16 +29,5 @@ final class PastRoundsTest {
     assertThat(rounds.pairs()).hasSize(2 * PastRounds.MAX_COUNT);
     assertThat(rounds.findRound(1, 1000)).isEqualTo(3);
     assertThat(rounds.findRound(4, 1000)).isEqualTo(4);
-  }
-
-  @Test
-  @ExpectedFailure(message = "round of version 1")
-  void findsTheRoundOfAWriteAfter200WritingRounds() {
-    PastRounds rounds = none;
-    for (long round = 1; round <= 200; round++) {
-      rounds = rounds.withRound(round, /* lastVersion= */ round);
-    }
-
-    assertThat(rounds.findRound(1, 201)).as("round of version 1").isEqualTo(1);
   }
 }

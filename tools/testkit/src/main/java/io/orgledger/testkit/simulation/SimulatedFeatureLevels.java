@@ -21,6 +21,12 @@ public final class SimulatedFeatureLevels {
     return level;
   }
 
+  /** Returns whether every process knows that the cluster has at least {@code minLevel}. */
+  public boolean isKnownToAll(FeatureLevel minLevel) {
+    return (world.getNanos() - riseNanos >= maxDelayNanos ? level : previousLevel)
+        .isAtLeast(minLevel);
+  }
+
   /** Sets the level of the cluster and of all processes. */
   public void setLevel(FeatureLevel newLevel) {
     previousLevel = newLevel;

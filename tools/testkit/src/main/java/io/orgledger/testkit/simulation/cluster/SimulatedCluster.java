@@ -78,7 +78,7 @@ public final class SimulatedCluster {
     this.settings = settings;
     audit = new StoreAudit(world.getStore().getObjects());
     world.getStore().addObserver(new AuditObserver(audit));
-    model = new ReferenceModel(audit);
+    model = new ReferenceModel(audit, world.getFeatureLevels());
     erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);
     world.getStore().addObserver(erasures);
 

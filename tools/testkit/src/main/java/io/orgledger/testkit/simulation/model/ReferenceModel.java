@@ -5,10 +5,14 @@ import static io.orgledger.testkit.audit.Violation.check;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
+import io.orgledger.testkit.simulation.SimulatedFeatureLevels;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Checks every answer, store read and external effect against the promises, as it happens. */
@@ -16,13 +20,18 @@ public final class ReferenceModel {
   private static final int REMEMBERED_ROUND_COUNT = 128;
 
   private final StoreAudit audit;
+  private final SimulatedFeatureLevels levels;
   private final Map<String, KeyHistory> histories = new HashMap<>();
 
   /** The key's saved version when the first attempt of a write began, by action id. */
   private final Map<Long, Long> startVersionsById = new HashMap<>();
 
-  public ReferenceModel(StoreAudit audit) {
+  /** The writes that began below feature level 3, whose id records may lack round and tag. */
+  private final Set<Long> level2ActionIds = new HashSet<>();
+
+  public ReferenceModel(StoreAudit audit, SimulatedFeatureLevels levels) {
     this.audit = audit;
+    this.levels = levels;
   }
 
   /** Notes the start of a write attempt, and returns the checker of its response. */
@@ -30,6 +39,9 @@ public final class ReferenceModel {
     long minVersion =
         startVersionsById.computeIfAbsent(action.id(), id -> audit.getSavedVersion(key));
     long erasedVersion = getSavedErasureVersion(key);
+    if (!levels.isKnownToAll(FeatureLevel.LEVEL_3)) {
+      level2ActionIds.add(action.id());
+    }
     return response -> {
       if (response.getErrorCode().equals(ErrorCodes.ERASED)) {
         checkErasedAnswer(key, action, response);
@@ -125,15 +137,15 @@ public final class ReferenceModel {
         response.getStatus(),
         applied);
     long savedRound = audit.getSavedRound(key, observation.version());
+    boolean isLevel2Write = level2ActionIds.contains(action.id());
     check(
-        !isDuplicate || !action.equals(applied) || audit.getHead(key).getRound() > savedRound,
-        "first submission: key=%s: %s is a duplicate of itself, although round %d has not ended",
+        !isDuplicate || !action.equals(applied) || isLevel2Write,
+        "first submission: key=%s: %s is a duplicate of itself",
         key,
-        action,
-        savedRound);
+        action);
     long laterRoundCount = audit.getSavedRound(key, audit.getSavedVersion(key)) - savedRound;
     check(
-        (isDuplicate && laterRoundCount >= REMEMBERED_ROUND_COUNT)
+        (isDuplicate && isLevel2Write && laterRoundCount >= REMEMBERED_ROUND_COUNT)
             ? response.getRound() >= savedRound
             : response.getRound() == savedRound,
         "promise 1: key=%s: version %d landed at round %d, but is answered with round %d",

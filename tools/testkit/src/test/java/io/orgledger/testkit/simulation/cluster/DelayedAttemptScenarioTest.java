@@ -4,7 +4,6 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
@@ -95,7 +94,6 @@ class DelayedAttemptScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "status of a first submission")
   void answersSavedWhenTheFirstAnswerIsLostWithTheHolder() {
     scenario.saveWrites(b, 1);
     dropAnswers();
