@@ -394,8 +394,11 @@ public final class S3ObjectStore implements ObjectStore {
   private <T> Outcome<T> parseOutcome(
       Reply reply, Function<Reply, @Nullable T> replyParser, Function<Failed, T> failureMapper) {
     T result = replyParser.apply(reply);
-    return result == null
-        ? reportFailure(S3Replies.describeReply(reply), failureMapper)
+    if (result == null) {
+      return reportFailure(S3Replies.describeReply(reply), failureMapper);
+    }
+    return result instanceof Failed failure
+        ? reportFailure(failure, failureMapper)
         : new Outcome<>(result, reply.body().size(), false);
   }
 

@@ -17,6 +17,7 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** Interprets S3 responses. A parser returns null for a reply that is not a documented outcome. */
 final class S3Replies {
+  private static final List<FailureKind> KEY_ERROR_ORDER =
+      List.of(FailureKind.THROTTLED, FailureKind.TRANSIENT, FailureKind.PERMANENT);
 
   private S3Replies() {}
 
@@ -83,11 +86,35 @@ final class S3Replies {
   /** DeleteObjects reports the failure of a key inside a response with status 200. */
   static @Nullable DeleteResult parseDeleteReply(Reply reply) {
     S3Xml document = S3Xml.parseDocument(reply.body());
-    boolean isDeleted =
-        reply.status() == 200
-            && document.rootName().equals("DeleteResult")
-            && document.getTexts("Code").stream().allMatch("NoSuchKey"::equals);
-    return isDeleted ? new Deleted() : null;
+    if (reply.status() != 200 || !document.rootName().equals("DeleteResult")) {
+      return null;
+    }
+    // While any key may succeed in a retry, the batch is retried.
+    return document.getTexts("Code").stream()
+        .filter(code -> !code.equals("NoSuchKey"))
+        .min(Comparator.comparing(code -> KEY_ERROR_ORDER.indexOf(classifyKeyError(code))))
+        .<DeleteResult>map(
+            code -> new Failed(classifyKeyError(code), "status 200 with " + code + " for a key"))
+        .orElseGet(Deleted::new);
+  }
+
+  /** Classifies an error that has no status of its own. */
+  private static FailureKind classifyKeyError(String code) {
+    return switch (code) {
+      case "SlowDown", "SlowDownWrite", "ServiceUnavailable" -> FailureKind.THROTTLED;
+      case "AccessDenied",
+          "AccountProblem",
+          "AllAccessDisabled",
+          "InvalidAccessKeyId",
+          "InvalidArgument",
+          "InvalidRequest",
+          "KeyTooLongError",
+          "MethodNotAllowed",
+          "NoSuchBucket",
+          "NotImplemented" ->
+          FailureKind.PERMANENT;
+      default -> FailureKind.TRANSIENT;
+    };
   }
 
   /**

@@ -7,7 +7,7 @@ import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ObjectStore.Accepted;
-import io.orgledger.internal.store.ObjectStore.Deleted;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -37,6 +37,9 @@ public final class StoreClient {
       new Backoff(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(3000));
 
   private static final int MAX_DELETE_COUNT = 1000;
+
+  /** Twice this duration is still well below the timeout of a delete request. */
+  private static final long FAST_DELETE_NANOS = MILLISECONDS.toNanos(2000);
 
   private final ObjectStore store;
   private final Scheduler scheduler;
@@ -70,6 +73,12 @@ public final class StoreClient {
 
     /** Ends the swap without a callback or a further attempt. An earlier one may still land. */
     void abandon();
+
+    /**
+     * Abandons the swap and runs {@code onTooLarge} once the store refuses the size of its body. By
+     * default that attempt is retried. An earlier attempt may still land.
+     */
+    void abandonIfTooLarge(Runnable onTooLarge);
   }
 
   public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
@@ -158,20 +167,23 @@ public final class StoreClient {
 
   /** Writes an object without users' content, which a delayed attempt may therefore recreate. */
   public void put(String name, ByteString body, Runnable onStored) {
-    putUnless(() -> false, name, () -> body, PutCondition.NONE, result -> onStored.run());
+    putUnless(() -> false, name, () -> body, PutCondition.NONE, result -> onStored.run(), null);
   }
 
   /**
    * Sends the next of {@code bodies} until the store accepts or rejects one. Reports null in place
    * of an attempt once {@code isAbandoned} holds.
+   *
+   * @param onTooLarge replaces {@code callback} if the store refuses the size; null to retry
    */
   void putUnless(
       BooleanSupplier isAbandoned,
       String name,
       Supplier<ByteString> bodies,
       PutCondition condition,
-      Consumer<@Nullable PutResult> callback) {
-    putUnless(isAbandoned, name, bodies, condition, 0, callback);
+      Consumer<@Nullable PutResult> callback,
+      @Nullable Runnable onTooLarge) {
+    putUnless(isAbandoned, name, bodies, condition, 0, callback, onTooLarge);
   }
 
   private void putUnless(
@@ -180,7 +192,8 @@ public final class StoreClient {
       Supplier<ByteString> bodies,
       PutCondition condition,
       int failureCount,
-      Consumer<@Nullable PutResult> callback) {
+      Consumer<@Nullable PutResult> callback,
+      @Nullable Runnable onTooLarge) {
     if (isAbandoned.getAsBoolean()) {
       scheduler.execute(() -> callback.accept(null));
       return;
@@ -193,7 +206,9 @@ public final class StoreClient {
         bindToLifetime(
             result -> {
               budgets.getBudget(name).recordPutResult(result);
-              if (result instanceof Failed) {
+              if (onTooLarge != null && isTooLarge(result)) {
+                onTooLarge.run();
+              } else if (result instanceof Failed) {
                 reportIfTooLarge(result, body);
                 retryLater(
                     name,
@@ -201,7 +216,13 @@ public final class StoreClient {
                     failureCount,
                     () ->
                         putUnless(
-                            isAbandoned, name, bodies, condition, failureCount + 1, callback));
+                            isAbandoned,
+                            name,
+                            bodies,
+                            condition,
+                            failureCount + 1,
+                            callback,
+                            onTooLarge));
               } else {
                 callback.accept(result);
               }
@@ -310,44 +331,24 @@ public final class StoreClient {
   }
 
   public void deleteAll(List<String> names, Runnable onDeleted) {
-    deleteBatches(names, 0, /* isRequired= */ true, onDeleted);
+    new Deletion(names, /* isRequired= */ true, onDeleted).deleteNextBatch();
   }
 
   /** Deletes objects that nothing waits for. After a permanent error they are left to fsck. */
   public void deleteGarbage(List<String> names) {
-    deleteBatches(names, 0, /* isRequired= */ false, () -> {});
-  }
-
-  private void deleteBatches(
-      List<String> names, int failureCount, boolean isRequired, Runnable onDeleted) {
-    if (names.isEmpty()) {
-      scheduler.execute(onDeleted);
-      return;
-    }
-    int count = Math.min(names.size(), MAX_DELETE_COUNT);
-    store.delete(
-        names.subList(0, count),
-        bindToLifetime(
-            result -> {
-              budgets.getBudget(names.get(0)).recordResult(result);
-              if (result instanceof Deleted) {
-                deleteBatches(names.subList(count, names.size()), 0, isRequired, onDeleted);
-              } else if (isRequired || !needsOperator(result)) {
-                retryLater(
-                    names.get(0),
-                    result,
-                    failureCount,
-                    () -> deleteBatches(names, failureCount + 1, isRequired, onDeleted));
-              }
-            }));
+    new Deletion(names, /* isRequired= */ false, () -> {}).deleteNextBatch();
   }
 
   private static boolean needsOperator(Object result) {
     return result instanceof Failed failure && failure.kind().needsOperator();
   }
 
+  private static boolean isTooLarge(Object result) {
+    return result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE;
+  }
+
   private void reportIfTooLarge(PutResult result, ByteString body) {
-    if (result instanceof Failed failure && failure.kind() == FailureKind.TOO_LARGE) {
+    if (isTooLarge(result)) {
       tooLargeHandler.accept(body.size());
     }
   }
@@ -373,6 +374,57 @@ public final class StoreClient {
         });
   }
 
+  /**
+   * Deletes objects in consecutive batches. A store's time for a batch grows with its size, so a
+   * batch that may have timed out or was too large is halved, and a fast one is doubled.
+   */
+  private final class Deletion {
+    private final boolean isRequired;
+    private final Runnable onDeleted;
+    private List<String> remainingNames;
+    private int batchSize = MAX_DELETE_COUNT;
+    private int failureCount;
+
+    Deletion(List<String> names, boolean isRequired, Runnable onDeleted) {
+      remainingNames = names;
+      this.isRequired = isRequired;
+      this.onDeleted = onDeleted;
+    }
+
+    void deleteNextBatch() {
+      if (remainingNames.isEmpty()) {
+        scheduler.execute(onDeleted);
+        return;
+      }
+      List<String> batch = remainingNames.subList(0, Math.min(remainingNames.size(), batchSize));
+      long startNanos = scheduler.getNanos();
+      store.delete(
+          batch,
+          bindToLifetime(result -> finishBatch(batch, scheduler.getNanos() - startNanos, result)));
+    }
+
+    private void finishBatch(List<String> batch, long durationNanos, DeleteResult result) {
+      budgets.getBudget(batch.get(0)).recordResult(result);
+      if (!(result instanceof Failed failure)) {
+        remainingNames = remainingNames.subList(batch.size(), remainingNames.size());
+        failureCount = 0;
+        if (durationNanos < FAST_DELETE_NANOS) {
+          batchSize = Math.min(MAX_DELETE_COUNT, 2 * batchSize);
+        }
+        deleteNextBatch();
+        return;
+      }
+      boolean isSplit =
+          batch.size() > 1 && (failure.kind() == FailureKind.TRANSIENT || isTooLarge(failure));
+      if (isSplit) {
+        batchSize = (batch.size() + 1) / 2;
+      }
+      if (isSplit || isRequired || !needsOperator(failure)) {
+        retryLater(batch.get(0), failure, failureCount++, this::deleteNextBatch);
+      }
+    }
+  }
+
   /** One compare-and-swap with all its attempts (safety rule 10). */
   private final class Swap implements PendingSwap {
     private static final int MAX_HEDGE_COUNT = 3;
@@ -382,6 +434,7 @@ public final class StoreClient {
     private final @Nullable String expectedEtag;
     private final Consumer<SwapResult> callback;
     private Scheduler.@Nullable Cancellable hedgeTimer;
+    private @Nullable Runnable onTooLarge;
     private int hedgeCount;
     private int failureCount;
     private int pendingAttemptCount;
@@ -465,6 +518,11 @@ public final class StoreClient {
       }
     }
 
+    @Override
+    public void abandonIfTooLarge(Runnable onTooLarge) {
+      this.onTooLarge = onTooLarge;
+    }
+
     private void sendPut() {
       if (!isPending()) {
         return;
@@ -486,6 +544,9 @@ public final class StoreClient {
             }
             if (result instanceof Accepted accepted) {
               finish(new Swapped(accepted.etag()));
+            } else if (onTooLarge != null && isTooLarge(result)) {
+              abandon();
+              onTooLarge.run();
             } else if (result instanceof Failed) {
               reportIfTooLarge(result, body);
               retryAttempt(result);

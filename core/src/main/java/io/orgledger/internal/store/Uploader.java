@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores runs and pages so that no attempt can land after the object's deletion (safety rule 20).
@@ -91,7 +92,24 @@ public final class Uploader {
       LogConfirmation confirmation,
       BooleanSupplier isAbandoned,
       Consumer<Boolean> callback) {
-    new Upload(name, body, confirmation, isAbandoned, callback).putPlaceholder();
+    new Upload(name, body, confirmation, isAbandoned, callback, null).putPlaceholder();
+  }
+
+  /**
+   * Uploads an object that the caller can do without, or split. If the store refuses its size,
+   * {@code onTooLarge} runs in place of a retry. The caller must then delete {@code name}, which
+   * holds a placeholder that an earlier attempt may still replace. Neither callback runs if the log
+   * is closed.
+   */
+  public void uploadSplittableObject(
+      String name, ByteString body, Runnable onStored, Runnable onTooLarge) {
+    Consumer<Boolean> callback =
+        isStored -> {
+          if (isStored) {
+            onStored.run();
+          }
+        };
+    new Upload(name, body, defaultConfirmation, () -> false, callback, onTooLarge).putPlaceholder();
   }
 
   /** Each attempt has other bytes, so a delayed one cannot restore an ETag that a put expects. */
@@ -109,13 +127,16 @@ public final class Uploader {
     private final LogConfirmation confirmation;
     private final BooleanSupplier isAbandoned;
     private final Consumer<Boolean> callback;
+    private final @Nullable Runnable onTooLarge;
 
     Upload(
         String name,
         ByteString body,
         LogConfirmation confirmation,
         BooleanSupplier isAbandoned,
-        Consumer<Boolean> callback) {
+        Consumer<Boolean> callback,
+        @Nullable Runnable onTooLarge) {
+      this.onTooLarge = onTooLarge;
       this.name = name;
       this.body = body;
       this.confirmation = confirmation;
@@ -156,7 +177,8 @@ public final class Uploader {
             } else {
               store.get(GetRequest.of(name), this::resolveRejection);
             }
-          });
+          },
+          onTooLarge);
     }
 
     /** An earlier attempt has landed, or a collector has deleted the object. */

@@ -230,6 +230,28 @@ class S3ResponseTest {
     assertThat(S3Replies.classifyError(status, code)).isEqualTo(expectedKind);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "AccessDenied, PERMANENT",
+    "NoSuchKey AccessDenied, PERMANENT",
+    "SlowDown, THROTTLED",
+    "InternalError, TRANSIENT",
+    "AccessDenied InternalError, TRANSIENT",
+    "InternalError SlowDown AccessDenied, THROTTLED"
+  })
+  void classifiesKeyErrorsOfDeleteResponseByCode(String codes, FailureKind expectedKind)
+      throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    String errors = codes.replaceAll("\\w+", "<Error><Key>a</Key><Code>$0</Code></Error>");
+    setResponse(200, "<DeleteResult>" + errors + "</DeleteResult>");
+
+    assertThat(S3ResponseTest.<DeleteResult>awaitCallback(done -> store.delete(List.of("a"), done)))
+        .isInstanceOfSatisfying(
+            Failed.class, failure -> assertThat(failure.kind()).isEqualTo(expectedKind));
+    assertThat(metrics.getValues()).containsEntry("store_failures_total", 1L);
+  }
+
   @Test
   void rereadsCredentialsFileThatIsReplaced(@TempDir Path directory) throws Exception {
     int port = startServer(new HttpServerOptions());
