@@ -31,6 +31,8 @@ public record Problem(Kind kind, @Nullable String key, String description) {
     WRITE_SIZE_LIMIT,
     UNSUPPORTED_WORK,
     PAUSED_KEYS,
+    /** A bucket that keeps object versions, which no erasure can delete. */
+    BUCKET_VERSIONING,
     PAUSED_IMPORTS;
 
     public String getLabel() {

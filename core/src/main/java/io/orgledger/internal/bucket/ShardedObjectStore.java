@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ShardPlacement;
+import io.orgledger.internal.store.StoreCapabilities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,11 @@ final class ShardedObjectStore implements ObjectStore {
 
   ShardedObjectStore(List<ObjectStore> shards) {
     this.shards = List.copyOf(shards);
+  }
+
+  @Override
+  public StoreCapabilities getCapabilities() {
+    return shards.get(0).getCapabilities();
   }
 
   @Override

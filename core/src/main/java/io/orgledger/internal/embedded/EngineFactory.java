@@ -16,7 +16,7 @@ import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
-import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 /** Assembles a replica's protocol on its adapters, in production and in simulations alike. */
 public final class EngineFactory {
   private final Scheduler scheduler;
-  private final StoreMonitor store;
+  private final StoreHealth store;
   private final Network network;
   private final Metrics metrics;
   private final InvocationInterceptor interceptor;
@@ -38,7 +38,7 @@ public final class EngineFactory {
       Metrics metrics,
       Duration maxClockSkew) {
     this.scheduler = scheduler;
-    this.store = new StoreMonitor(store, scheduler);
+    this.store = new StoreHealth(store, scheduler);
     this.network = network;
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);

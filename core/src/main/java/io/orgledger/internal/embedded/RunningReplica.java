@@ -23,7 +23,7 @@ import io.orgledger.internal.loop.PendingFutures;
 import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
 import java.time.Duration;
 import java.util.List;
@@ -170,7 +170,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
     loop.execute(
         () -> {
           // The engine's monitor would count these failures against the replica's health.
-          var store = new StoreMonitor(adapters.store(), adapters.scheduler());
+          var store = new StoreHealth(adapters.store(), adapters.scheduler());
           metrics.getProblems().setSource("import markers", store::listProblems);
           var markers =
               new ImportMarkers(

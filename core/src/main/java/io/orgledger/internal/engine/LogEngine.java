@@ -27,8 +27,8 @@ import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
 import io.orgledger.internal.stream.SlotScan;
@@ -121,7 +121,7 @@ public final class LogEngine implements Engine {
   /** Creates the engine; {@code membership} uses the store directly, so a seal never waits. */
   public LogEngine(
       Scheduler scheduler,
-      ObjectStore store,
+      StoreHealth store,
       TimeSource timeSource,
       Membership membership,
       OperationRunner runner,
@@ -139,7 +139,7 @@ public final class LogEngine implements Engine {
     FencedUploadStore uploads =
         new FencedUploadStore(
             store, scheduler, () -> current == null ? null : current.writer().getReadBarrier());
-    stores = new StoreScheduler(uploads, scheduler, metrics);
+    stores = new StoreScheduler(uploads, store, scheduler, metrics);
     streams =
         new StreamService(
             scheduler,

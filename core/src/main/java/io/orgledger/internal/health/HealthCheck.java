@@ -13,7 +13,7 @@ import io.orgledger.internal.proto.ProbeRequest;
 import io.orgledger.internal.proto.ProbeResult;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.store.StoreProbe;
 import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayDeque;
@@ -85,7 +85,7 @@ public final class HealthCheck {
 
   private final TickClock clock;
   private final RandomGenerator random;
-  private final StoreMonitor store;
+  private final StoreHealth store;
   private final StoreClient retryingStore;
   private final LocalMember localMember;
   private final Overlay overlay;
@@ -113,7 +113,7 @@ public final class HealthCheck {
   public HealthCheck(
       TickClock clock,
       RandomGenerator random,
-      StoreMonitor store,
+      StoreHealth store,
       StoreClient retryingStore,
       LocalMember localMember,
       Overlay overlay,

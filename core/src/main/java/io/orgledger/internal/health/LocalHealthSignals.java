@@ -9,7 +9,7 @@ import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ShardProbe;
-import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreHealth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class LocalHealthSignals {
 
   private final Scheduler scheduler;
   private final TickClock clock;
-  private final StoreMonitor store;
+  private final StoreHealth store;
   private final LocalMember localMember;
   private final LongSupplier commitStallNanos;
   private final long overdueNanos;
@@ -66,7 +66,7 @@ public final class LocalHealthSignals {
   public LocalHealthSignals(
       Scheduler scheduler,
       TickClock clock,
-      StoreMonitor store,
+      StoreHealth store,
       LocalMember localMember,
       LongSupplier commitStallNanos) {
     this.scheduler = scheduler;
@@ -106,7 +106,7 @@ public final class LocalHealthSignals {
     }
   }
 
-  private void updateShard(ShardState state, StoreMonitor.Shard shard, long nowNanos) {
+  private void updateShard(ShardState state, StoreHealth.Shard shard, long nowNanos) {
     boolean hasFailed = shard.getFailureCount() != state.failureCount;
     if (hasFailed || shard.getResponseCount() != state.responseCount) {
       state.idleTickCount = 0;

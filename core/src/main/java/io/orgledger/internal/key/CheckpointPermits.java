@@ -5,7 +5,7 @@ import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.store.FailingObjects;
+import io.orgledger.internal.store.StoreHealth;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,18 +24,18 @@ final class CheckpointPermits {
   private static final long BASE_RESERVATION_BYTES = 4 << 10;
 
   private final ConcurrencyLimiter<HeldKey> limiter;
-  private final FailingObjects failingObjects;
+  private final StoreHealth storeHealth;
   private final MemoryBudget.Account account;
   private final Map<HeldKey, Long> bytesByPermitHolder = new LinkedHashMap<>();
   private final Map<HeldKey, Reservation> reservations = new HashMap<>();
 
   CheckpointPermits(
       ConcurrencyLimiter<HeldKey> limiter,
-      FailingObjects failingObjects,
+      StoreHealth storeHealth,
       MemoryBudget memory,
       Lifetime lifetime) {
     this.limiter = limiter;
-    this.failingObjects = failingObjects;
+    this.storeHealth = storeHealth;
     account = memory.getAccount("checkpoint_retries", MemoryBudget.Priority.BACKGROUND, lifetime);
   }
 
@@ -58,7 +58,7 @@ final class CheckpointPermits {
     for (var entry : List.copyOf(bytesByPermitHolder.entrySet())) {
       HeldKey held = entry.getKey();
       Reservation reservation =
-          failingObjects.isKeyFailing(held.getKey()) ? account.tryReserve(entry.getValue()) : null;
+          storeHealth.isKeyFailing(held.getKey()) ? account.tryReserve(entry.getValue()) : null;
       if (reservation != null) {
         reservations.put(held, reservation);
         releasePermit(held);

@@ -110,7 +110,7 @@ final class Checkpointer {
     this.corruption = corruption;
     this.settings = settings;
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
-    permits = new CheckpointPermits(limiter, loader.getFailingObjects(), memory, log.getLifetime());
+    permits = new CheckpointPermits(limiter, loader.getStoreHealth(), memory, log.getLifetime());
     metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
     loader.setCarriedWritesListener(this::forceCheckpoint);
     checkpointCount = metrics.getCounter("checkpoints_total");
@@ -262,7 +262,7 @@ final class Checkpointer {
         elapsedNanos >= MIN_ATTEMPT_NANOS
             && backlog.isDue(held)
             && !state.isErasurePending()
-            && loader.getFailingObjects().hasKeyFailedWithin(held.getKey(), elapsedNanos);
+            && loader.getStoreHealth().hasKeyFailedWithin(held.getKey(), elapsedNanos);
     if (shouldAbandon) {
       state.abandonCheckpointPages();
     }
@@ -314,7 +314,7 @@ final class Checkpointer {
       limiter.finishTask();
       return;
     }
-    if (loader.getFailingObjects().isKeyShardFailing(held.getKey())) {
+    if (loader.getStoreHealth().isKeyShardFailing(held.getKey())) {
       // A running checkpoint would keep the state loaded, and delay the key's release.
       held.checkpointDueNanos = scheduler.getNanos();
       limiter.finishTask();

@@ -47,7 +47,7 @@ final class ExpiredResultRemover {
     RewriteStatus status =
         state == null
                 || state.needsFormat1ErasureSearch()
-                || loader.getFailingObjects().isKeyFailing(held.getKey())
+                || loader.getStoreHealth().isKeyFailing(held.getKey())
             ? RewriteStatus.DEFERRED
             : state.removeExpiredResults(held.getRound());
     if (status == RewriteStatus.RUNNING) {

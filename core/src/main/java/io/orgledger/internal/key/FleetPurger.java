@@ -209,7 +209,14 @@ final class FleetPurger {
   private void purgeOwnLog(PurgeRequest request, Runnable onPurged) {
     Map<String, Long> versionsByKey = new HashMap<>();
     request.getKeysList().forEach(key -> versionsByKey.put(key.getKey(), key.getVersion()));
-    log.purgeRecords(versionsByKey, onPurged);
+    log.purgeRecords(
+        versionsByKey,
+        () -> {
+          // A bucket with versioning still has the deleted records.
+          if (!store.getHealth().hasCreatedVersion()) {
+            onPurged.run();
+          }
+        });
   }
 
   private void receiveCompletion(long logId, long purgeId) {

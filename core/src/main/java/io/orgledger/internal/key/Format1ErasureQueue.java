@@ -57,7 +57,7 @@ final class Format1ErasureQueue {
       state.searchFormat1Erasure(pins);
     } catch (PageMissException e) {
       // A page that keeps failing must not occupy a permit.
-      pins.abandonLoadsWhen(() -> loader.getFailingObjects().isKeyFailing(held.getKey()));
+      pins.abandonLoadsWhen(() -> loader.getStoreHealth().isKeyFailing(held.getKey()));
       loader.loadPages(
           held,
           state,

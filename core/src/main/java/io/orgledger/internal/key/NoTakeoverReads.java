@@ -154,7 +154,7 @@ final class NoTakeoverReads {
     for (Call call : List.copyOf(runningCalls.keySet())) {
       Long retryNanos = retryStartNanosByCall.get(call);
       long ageNanos = nowNanos - (retryNanos == null ? call.arrivalNanos : retryNanos + 1);
-      boolean hasFailed = store.getFailingObjects().hasKeyFailedWithin(call.getKey(), ageNanos);
+      boolean hasFailed = store.getHealth().hasKeyFailedWithin(call.getKey(), ageNanos);
       if (call.isAnswered() || (hasFailed && retryNanos != null)) {
         if (runningCalls.get(call) == session) {
           session = new Session();

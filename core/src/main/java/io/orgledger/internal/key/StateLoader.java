@@ -15,13 +15,13 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StateStore.ReplayCallback;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreHealth;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -168,8 +168,8 @@ final class StateLoader {
     }
   }
 
-  FailingObjects getFailingObjects() {
-    return headReads.getFailingObjects();
+  StoreHealth getStoreHealth() {
+    return headReads.getHealth();
   }
 
   /**
@@ -177,7 +177,7 @@ final class StateLoader {
    * Timers and checkpoints hold shared permits, so they stop waiting once the failures last.
    */
   private boolean releaseWaiters(HeldKey held) {
-    if (getFailingObjects().isKeyFailing(held.getKey())) {
+    if (getStoreHealth().isKeyFailing(held.getKey())) {
       router.markStalled(held.getBlockedCalls());
       held.removeLoadCallbacks().forEach(Runnable::run);
     }

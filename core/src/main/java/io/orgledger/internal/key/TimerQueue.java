@@ -296,7 +296,7 @@ final class TimerQueue {
   }
 
   private void startFiring(HeldKey held, Reservation memory) {
-    BooleanSupplier isFailing = () -> loader.getFailingObjects().isKeyFailing(held.getKey());
+    BooleanSupplier isFailing = () -> loader.getStoreHealth().isKeyFailing(held.getKey());
     Reservation firingMemory = memory;
     if (isFailing.getAsBoolean()) {
       memory.release();

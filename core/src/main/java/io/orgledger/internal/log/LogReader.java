@@ -80,7 +80,7 @@ public final class LogReader {
 
   /** Returns whether the requests for an object of the log keep failing. */
   public boolean isFailing() {
-    return store.getFailingObjects().isLogFailing(logId);
+    return store.getHealth().isLogFailing(logId);
   }
 
   /** Makes the next read fetch the root, even if it is sealed. */

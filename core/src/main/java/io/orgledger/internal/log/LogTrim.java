@@ -154,7 +154,7 @@ public final class LogTrim {
         FAILURE_POLL_NANOS,
         copying.bindTask(
             () -> {
-              if (store.getFailingObjects().isLogFailing(logId)) {
+              if (store.getHealth().isLogFailing(logId)) {
                 abandonCopy();
               } else {
                 scheduleFailureCheck();

@@ -28,7 +28,7 @@ import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.SealRequest;
 import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -124,7 +124,7 @@ public final class GossipMembership implements Membership {
   public GossipMembership(
       Scheduler processScheduler,
       Network network,
-      StoreMonitor store,
+      StoreHealth store,
       TimeSource timeSource,
       Metrics metrics,
       MembershipSettings settings) {

@@ -4,6 +4,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.List;
 import java.util.Set;
@@ -92,11 +93,14 @@ public record PageCollector(PageStore pages, String key) {
           }
           pages.deleteObjects(
               names.stream()
-                  .filter(name -> ObjectNames.parsePageRound(name).isPresent())
+                  .filter(
+                      name ->
+                          ObjectNames.parsePageRound(name).isPresent()
+                              || ObjectKind.fromName(name) == ObjectKind.PROBE)
                   .filter(name -> !audit.reachableNames().contains(name))
                   .filter(name -> !keptNames.contains(name))
                   .toList(),
-              () -> callback.accept(true));
+              () -> callback.accept(!pages.hasCreatedVersion()));
         });
   }
 

@@ -296,7 +296,7 @@ public final class PageStore {
   private boolean needsRetryAccount(List<PageAddress> addresses, Priority priority) {
     return priority == Priority.FOREGROUND
         && !addresses.isEmpty()
-        && foreground.client().getFailingObjects().isKeyFailing(addresses.get(0).key());
+        && foreground.client().getHealth().isKeyFailing(addresses.get(0).key());
   }
 
   private void load(PageAddress address, Priority priority, Waiter waiter) {
@@ -453,6 +453,11 @@ public final class PageStore {
     addresses.forEach(cache::remove);
     deleteCount.add(addresses.size());
     background.client().deleteGarbage(addresses.stream().map(PageAddress::getObjectName).toList());
+  }
+
+  /** Returns whether the bucket keeps the versions of deleted pages. */
+  boolean hasCreatedVersion() {
+    return background.client().getHealth().hasCreatedVersion();
   }
 
   void deleteObjects(List<String> names, Runnable onDeleted) {

@@ -62,7 +62,8 @@ final class S3Replies {
 
   static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {
     if (reply.status() == 200 && reply.etag() != null) {
-      return new Accepted(reply.etag());
+      return new Accepted(
+          reply.etag(), reply.versionId() != null && !reply.versionId().equals("null"));
     }
     boolean isRejected =
         reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));

@@ -86,7 +86,7 @@ public final class PagedStateStore implements StateStore {
             settings,
             memory,
             memory.getAccount(accountName, MemoryBudget.Priority.LOAD));
-    mergePermits = new MergePermits(background.getFailingObjects()::isKeyFailing, memory);
+    mergePermits = new MergePermits(background.getHealth()::isKeyFailing, memory);
     collisionCount = metrics.getCounter("id_collisions_total");
     metrics.setGauge("id_merges_running", mergePermits::getMergeCount);
   }

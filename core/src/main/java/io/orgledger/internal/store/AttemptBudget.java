@@ -27,11 +27,6 @@ final class AttemptBudget {
   private int tokenCount = MAX_TOKEN_COUNT;
   private double throttledPutShare;
 
-  /** A store whose clients share their budgets. */
-  interface Source {
-    AttemptBudget getBudget(String name);
-  }
-
   void recordResult(Object result) {
     if (!(result instanceof Failed)) {
       tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + 1);

@@ -41,6 +41,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public StoreCapabilities getCapabilities() {
+    return delegate.getCapabilities();
+  }
+
+  @Override
   public long getClockMillis() {
     return delegate.getClockMillis();
   }

@@ -36,6 +36,11 @@ public final class ObjectNames {
   /** The consecutive slots of a stream that one reservation names. */
   public static final int RESERVED_SLOT_COUNT = 64;
 
+  /** Extends the name of the object whose prefix a health probe tests. */
+  static final String PROBE_SUFFIX = ".probe";
+
+  static final String RUN_FILE_PREFIX = "run-";
+  static final String SLOT_FILE_PREFIX = "slot-";
   private static final String ROOT_SUFFIX = "/root";
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern PAGE_NAME =
@@ -141,7 +146,7 @@ public final class ObjectNames {
   }
 
   public static String getRunPrefix(long logId) {
-    return LOG_PREFIX + formatLogId(logId) + "/run-";
+    return getLogPrefix(logId) + RUN_FILE_PREFIX;
   }
 
   public static String getRunName(long logId, long runId) {
@@ -159,7 +164,7 @@ public final class ObjectNames {
   }
 
   public static String getSlotPrefix(long logId) {
-    return getLogPrefix(logId) + "slot-";
+    return getLogPrefix(logId) + SLOT_FILE_PREFIX;
   }
 
   public static String getStreamPrefix(long logId, long streamNumber) {

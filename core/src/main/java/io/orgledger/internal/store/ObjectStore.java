@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
  * the protocol thread, after the call has returned; a request that times out reports a failure.
  */
 public interface ObjectStore {
+  /**
+   * For a bucket that has created versions. While versioning is suspended, each deletion leaves a
+   * delete marker, and markers slow down listings.
+   */
+  String VERSIONING_REMEDY =
+      "suspend versioning, delete the noncurrent versions, add a lifecycle rule with"
+          + " NoncurrentVersionExpiration and ExpiredObjectDeleteMarker";
+
   void get(GetRequest request, Consumer<GetResult> callback);
 
   void put(String name, ByteString body, PutCondition condition, Consumer<PutResult> callback);
@@ -17,8 +25,12 @@ public interface ObjectStore {
   /** Lists one page of the names that start with {@code prefix}; a null token starts a listing. */
   void list(String prefix, @Nullable String continuationToken, Consumer<ListResult> callback);
 
-  /** Deletes up to 1,000 objects. */
+  /** Deletes up to {@link StoreCapabilities#maxDeleteCount} objects. */
   void delete(List<String> names, Consumer<DeleteResult> callback);
+
+  default StoreCapabilities getCapabilities() {
+    return StoreCapabilities.S3;
+  }
 
   /** Returns the store's own clock in epoch milliseconds, to a few seconds, or 0 if unknown. */
   default long getClockMillis() {
@@ -90,7 +102,12 @@ public interface ObjectStore {
 
   record NotModified() implements GetResult {}
 
-  record Accepted(String etag) implements PutResult {}
+  /** If {@code isVersioned}, the store keeps this body after it is replaced or deleted. */
+  record Accepted(String etag, boolean isVersioned) implements PutResult {
+    public Accepted(String etag) {
+      this(etag, false);
+    }
+  }
 
   /** The condition was false (412, or 404 for {@code If-Match}); this request wrote nothing. */
   record Rejected() implements PutResult {}

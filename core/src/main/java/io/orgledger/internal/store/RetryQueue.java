@@ -13,8 +13,8 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests for {@link FailingObjects}, with a concurrency limit of their own. The keys and logs
- * take turns, so that one with many requests does not delay the recovery of another.
+ * Requests for failing objects, with a concurrency limit of their own. The keys and logs take
+ * turns, so that one with many requests does not delay the recovery of another.
  */
 final class RetryQueue {
   /** A request then fails unsent, so that its owner can release the work that nobody waits for. */

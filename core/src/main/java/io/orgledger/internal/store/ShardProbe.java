@@ -22,7 +22,6 @@ public final class ShardProbe extends StoreProbe {
 
   static final ByteString BODY = ByteString.copyFromUtf8("0");
 
-  static final String SUFFIX = ".probe";
   private static final PutCondition UNSATISFIABLE =
       PutCondition.replacing("\"" + "0".repeat(32) + "\"");
 
@@ -45,11 +44,14 @@ public final class ShardProbe extends StoreProbe {
       Runnable onSuccess) {
     super(onSuccess);
     this.store = store;
-    name = objectName.isEmpty() ? selectName(store, shardIndex, 0, random) : objectName + SUFFIX;
+    name =
+        objectName.isEmpty()
+            ? selectName(store, shardIndex, 0, random)
+            : objectName + ObjectNames.PROBE_SUFFIX;
     condition = objectName.isEmpty() ? PutCondition.NONE : UNSATISFIABLE;
   }
 
-  /** Sends one get, whose result matters only to the {@link StoreMonitor}. */
+  /** Sends one get, whose result matters only to the {@link StoreHealth}. */
   public static void sendRead(ObjectStore store, int shardIndex) {
     store.get(
         GetRequest.of(ShardPlacement.findProbeName(shardIndex, store.getShardCount(), 0)),
@@ -61,10 +63,6 @@ public final class ShardProbe extends StoreProbe {
       ObjectStore store, int shardIndex, int setIndex, RandomGenerator random) {
     return ShardPlacement.findProbeName(
         shardIndex, store.getShardCount(), setIndex * OBJECT_COUNT + random.nextInt(OBJECT_COUNT));
-  }
-
-  static boolean isProbeName(String name) {
-    return name.startsWith(ObjectNames.PROBE_PREFIX) || name.endsWith(SUFFIX);
   }
 
   /** Sends one more attempt of each request that has not succeeded. */

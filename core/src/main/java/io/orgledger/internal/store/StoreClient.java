@@ -36,8 +36,6 @@ public final class StoreClient {
   private static final Backoff OPERATOR_RETRY_NANOS =
       new Backoff(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(3000));
 
-  private static final int MAX_DELETE_COUNT = 1000;
-
   /** Twice this duration is still well below the timeout of a delete request. */
   private static final long FAST_DELETE_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -45,8 +43,27 @@ public final class StoreClient {
   private final Scheduler scheduler;
   private final BooleanSupplier isActive;
   private IntConsumer tooLargeHandler = sizeBytes -> {};
-  private final AttemptBudget.Source budgets;
-  private final FailingObjects failingObjects;
+  private final SharedState shared;
+
+  /** A store whose clients share their budgets, and what they know of its failures. */
+  interface SharedState {
+    AttemptBudget getBudget(String name);
+
+    StoreHealth getHealth();
+  }
+
+  /** For a client without a {@link StoreScheduler}. No request passes through {@code health}. */
+  private record OwnState(AttemptBudget budget, StoreHealth health) implements SharedState {
+    @Override
+    public AttemptBudget getBudget(String name) {
+      return budget;
+    }
+
+    @Override
+    public StoreHealth getHealth() {
+      return health;
+    }
+  }
 
   /** The outcome of {@link #compareAndSwap}. */
   public sealed interface SwapResult {}
@@ -85,12 +102,10 @@ public final class StoreClient {
     this.store = store;
     this.scheduler = scheduler;
     this.isActive = isActive;
-    AttemptBudget ownBudget = new AttemptBudget();
-    budgets = store instanceof AttemptBudget.Source shared ? shared : name -> ownBudget;
-    failingObjects =
-        store instanceof FailingObjects.Source shared
-            ? shared.getFailingObjects()
-            : new FailingObjects(store, scheduler);
+    shared =
+        store instanceof SharedState state
+            ? state
+            : new OwnState(new AttemptBudget(), new StoreHealth(store, scheduler));
   }
 
   /** Returns a client whose operations also end once {@code isNeeded} is false. */
@@ -99,14 +114,14 @@ public final class StoreClient {
         store, scheduler, () -> isActive.getAsBoolean() && isNeeded.getAsBoolean());
   }
 
-  /** Returns the failures that the {@link StoreScheduler} has seen; without one there are none. */
-  public FailingObjects getFailingObjects() {
-    return failingObjects;
+  /** Returns that of the {@link StoreScheduler}; without a scheduler it shows no failures. */
+  public StoreHealth getHealth() {
+    return shared.getHealth();
   }
 
   /** Returns the time to leave between the starts of two puts of {@code name}, for throttling. */
   public long getMinPutIntervalNanos(String name) {
-    return budgets.getBudget(name).getMinPutIntervalNanos();
+    return shared.getBudget(name).getMinPutIntervalNanos();
   }
 
   /** Returns whether callbacks still run. */
@@ -152,7 +167,7 @@ public final class StoreClient {
         request,
         bindToLifetime(
             result -> {
-              budgets.getBudget(request.name()).recordResult(result);
+              shared.getBudget(request.name()).recordResult(result);
               if (result instanceof Failed && shouldRetry.getAsBoolean()) {
                 retryLater(
                     request.name(),
@@ -205,10 +220,12 @@ public final class StoreClient {
         condition,
         bindToLifetime(
             result -> {
-              budgets.getBudget(name).recordPutResult(result);
-              if (onTooLarge != null && isTooLarge(result)) {
+              shared.getBudget(name).recordPutResult(result);
+              if (!(result instanceof Failed)) {
+                callback.accept(result);
+              } else if (onTooLarge != null && isTooLarge(result)) {
                 onTooLarge.run();
-              } else if (result instanceof Failed) {
+              } else {
                 reportIfTooLarge(result, body);
                 retryLater(
                     name,
@@ -223,8 +240,6 @@ public final class StoreClient {
                             failureCount + 1,
                             callback,
                             onTooLarge));
-              } else {
-                callback.accept(result);
               }
             }));
   }
@@ -315,7 +330,7 @@ public final class StoreClient {
         token,
         bindToLifetime(
             result -> {
-              budgets.getBudget(prefix).recordResult(result);
+              shared.getBudget(prefix).recordResult(result);
               if (result instanceof Listed page) {
                 callback.accept(page);
               } else if (onDenied != null && needsOperator(result)) {
@@ -363,7 +378,7 @@ public final class StoreClient {
 
   /** Without a token, a retry waits for the longest backoff. */
   private void retryLater(String name, Object result, int failureCount, Runnable attempt) {
-    boolean isPrompt = budgets.getBudget(name).tryAcquireRetry();
+    boolean isPrompt = shared.getBudget(name).tryAcquireRetry();
     Backoff backoff = needsOperator(result) ? OPERATOR_RETRY_NANOS : RETRY_NANOS;
     scheduler.schedule(
         backoff.sampleDelay(isPrompt ? failureCount : Integer.MAX_VALUE, scheduler.getRandom()),
@@ -382,7 +397,8 @@ public final class StoreClient {
     private final boolean isRequired;
     private final Runnable onDeleted;
     private List<String> remainingNames;
-    private int batchSize = MAX_DELETE_COUNT;
+    private final int maxBatchSize = store.getCapabilities().maxDeleteCount();
+    private int batchSize = maxBatchSize;
     private int failureCount;
 
     Deletion(List<String> names, boolean isRequired, Runnable onDeleted) {
@@ -404,12 +420,12 @@ public final class StoreClient {
     }
 
     private void finishBatch(List<String> batch, long durationNanos, DeleteResult result) {
-      budgets.getBudget(batch.get(0)).recordResult(result);
+      shared.getBudget(batch.get(0)).recordResult(result);
       if (!(result instanceof Failed failure)) {
         remainingNames = remainingNames.subList(batch.size(), remainingNames.size());
         failureCount = 0;
         if (durationNanos < FAST_DELETE_NANOS) {
-          batchSize = Math.min(MAX_DELETE_COUNT, 2 * batchSize);
+          batchSize = Math.min(maxBatchSize, 2 * batchSize);
         }
         deleteNextBatch();
         return;
@@ -465,7 +481,7 @@ public final class StoreClient {
         sendAttempt();
       } else if (pendingAttemptCount > 0
           && scheduler.getNanos() - lastAttemptNanos >= hedgeDelayNanos / 2
-          && budgets.getBudget(name).tryAcquireRetry()) {
+          && shared.getBudget(name).tryAcquireRetry()) {
         sendPut();
       }
       scheduleHedge(2 * hedgeDelayNanos);
@@ -483,7 +499,7 @@ public final class StoreClient {
 
     @Override
     public void sendAttempt() {
-      if (isPending() && budgets.getBudget(name).tryAcquireHedge()) {
+      if (isPending() && shared.getBudget(name).tryAcquireHedge()) {
         sendPut();
       }
     }
@@ -538,7 +554,7 @@ public final class StoreClient {
             // A conflict is the store's own verdict on the attempt.
             hasLostAttempt |=
                 result instanceof Failed failure && failure.kind() != FailureKind.CONFLICT;
-            budgets.getBudget(name).recordPutResult(result);
+            shared.getBudget(name).recordPutResult(result);
             if (!isPending()) {
               return;
             }

@@ -6,8 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.store.FailingObjects.Operation;
-import io.orgledger.internal.store.FailingRequests.Method;
+import io.orgledger.internal.store.StoreRequest.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders one replica's store requests by priority and bounds their concurrency: in total, and for
  * each shard by an {@link AdaptiveLimit}. The queues are bounded by their callers, which each limit
- * their own outstanding work. Requests for {@link FailingObjects} use none of these bounds: each
- * may last until its timeout, so they have {@link RetryQueue}s.
+ * their own outstanding work. Requests for failing objects (see {@link StoreHealth}) use none of
+ * these bounds: each may last until its timeout, so they have {@link RetryQueue}s.
  */
 public final class StoreScheduler {
   private static final int MAX_RETRY_CONCURRENCY = 64;
@@ -31,7 +30,7 @@ public final class StoreScheduler {
   private static final ObjectStore.Failed NOT_SENT =
       new ObjectStore.Failed(ObjectStore.FailureKind.TRANSIENT, "timed out behind other retries");
 
-  private final FailingObjects failingObjects;
+  private final StoreHealth health;
   private final ObjectStore store;
   private final Scheduler scheduler;
   private final Map<Priority, RequestQueue> queues = new EnumMap<>(Priority.class);
@@ -53,12 +52,14 @@ public final class StoreScheduler {
     }
   }
 
-  public StoreScheduler(ObjectStore store, Scheduler scheduler, Metrics metrics) {
+  /** The requests to {@code store} must pass through {@code health}. */
+  public StoreScheduler(
+      ObjectStore store, StoreHealth health, Scheduler scheduler, Metrics metrics) {
     this.store = store;
     this.scheduler = scheduler;
-    failingObjects = new FailingObjects(store, scheduler);
+    this.health = health;
     for (int index = 0; index < store.getShardCount(); index++) {
-      shards.add(new Shard(index));
+      shards.add(new Shard());
     }
     for (Priority priority : Priority.values()) {
       queues.put(priority, new RequestQueue(priority));
@@ -91,12 +92,7 @@ public final class StoreScheduler {
   private final class Shard {
     final AttemptBudget budget = new AttemptBudget();
     final AdaptiveLimit limit = new AdaptiveLimit(scheduler::getWallMillis);
-    final int index;
     int activeCount;
-
-    Shard(int index) {
-      this.index = index;
-    }
   }
 
   /** The requests of one priority to one shard. */
@@ -115,8 +111,8 @@ public final class StoreScheduler {
     }
   }
 
-  private final class RequestQueue
-      implements ObjectStore, AttemptBudget.Source, FailingObjects.Source {
+  private final class RequestQueue extends ForwardingObjectStore
+      implements StoreClient.SharedState {
     private final Priority priority;
     private final List<ShardQueue> shardQueues = shards.stream().map(ShardQueue::new).toList();
     private int nextShardIndex;
@@ -124,6 +120,7 @@ public final class StoreScheduler {
     private int queueActiveCount;
 
     RequestQueue(Priority priority) {
+      super(store);
       this.priority = priority;
     }
 
@@ -170,24 +167,14 @@ public final class StoreScheduler {
     }
 
     @Override
-    public FailingObjects getFailingObjects() {
-      return failingObjects;
-    }
-
-    @Override
-    public FeatureLevel getFeatureLevel() {
-      return store.getFeatureLevel();
-    }
-
-    @Override
-    public long getClockMillis() {
-      return store.getClockMillis();
+    public StoreHealth getHealth() {
+      return health;
     }
 
     @Override
     public void get(GetRequest request, Consumer<GetResult> callback) {
       enqueueRequest(
-          new Operation(request.name(), Method.GET),
+          StoreRequest.of(Method.GET, request.name()),
           0,
           done -> store.get(request, done),
           NOT_SENT,
@@ -198,7 +185,7 @@ public final class StoreScheduler {
     public void put(
         String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
       enqueueRequest(
-          new Operation(name, Method.PUT),
+          StoreRequest.of(Method.PUT, name),
           body.size(),
           done -> store.put(name, body, condition, done),
           NOT_SENT,
@@ -209,7 +196,7 @@ public final class StoreScheduler {
     public void list(
         String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
       enqueueRequest(
-          new Operation(prefix, Method.LIST),
+          StoreRequest.of(Method.LIST, prefix),
           0,
           done -> store.list(prefix, continuationToken, done),
           NOT_SENT,
@@ -219,7 +206,7 @@ public final class StoreScheduler {
     @Override
     public void delete(List<String> names, Consumer<DeleteResult> callback) {
       enqueueRequest(
-          new Operation(names.isEmpty() ? "" : names.get(0), Method.DELETE),
+          StoreRequest.of(Method.DELETE, names.isEmpty() ? "" : names.get(0)),
           0,
           done -> store.delete(names, done),
           NOT_SENT,
@@ -227,24 +214,23 @@ public final class StoreScheduler {
     }
 
     private <T> void enqueueRequest(
-        Operation operation,
+        StoreRequest request,
         int bodyBytes,
-        Consumer<Consumer<T>> request,
+        Consumer<Consumer<T>> sender,
         T notSent,
         Consumer<T> callback) {
-      ShardQueue queue = shardQueues.get(store.getShardIndex(operation.name()));
+      ShardQueue queue = shardQueues.get(store.getShardIndex(request.name()));
       queue.waiting.add(
           () -> {
-            if (failingObjects.isOperationFailing(operation)
-                && mayDelayRetry(operation, bodyBytes)) {
+            if (health.isRequestFailing(request) && mayDelayRetry(request, bodyBytes)) {
               RetryQueue retries =
                   bodyBytes > LARGE_BODY_BYTES ? queue.largePutRetries : queue.retries;
               retries.addRequest(
-                  operation.name(),
-                  () -> sendRetry(queue.shard, retries, operation, request, callback),
+                  request.name(),
+                  () -> sendRetry(retries, sender, callback),
                   () -> callback.accept(notSent));
             } else {
-              sendRequest(queue, operation, request, callback);
+              sendRequest(queue, sender, callback);
             }
           });
       waitingCount++;
@@ -252,40 +238,27 @@ public final class StoreScheduler {
     }
 
     /** Of the commits, only the puts of large runs wait for each other. */
-    private boolean mayDelayRetry(Operation operation, int bodyBytes) {
+    private boolean mayDelayRetry(StoreRequest request, int bodyBytes) {
       return priority != Priority.COMMIT
-          || (bodyBytes > LARGE_BODY_BYTES && ObjectNames.parseRunId(operation.name()).isPresent());
+          || (bodyBytes > LARGE_BODY_BYTES && request.kind() == ObjectKind.RUN);
     }
 
     private <T> void sendRetry(
-        Shard shard,
-        RetryQueue retries,
-        Operation operation,
-        Consumer<Consumer<T>> request,
-        Consumer<T> callback) {
-      long startNanos = scheduler.getNanos();
-      request.accept(
+        RetryQueue retries, Consumer<Consumer<T>> sender, Consumer<T> callback) {
+      sender.accept(
           result -> {
-            failingObjects.recordResult(
-                operation, shard.index, startNanos, result instanceof Failed);
             retries.finishRequest(result instanceof Failed);
             callback.accept(result);
           });
     }
 
     private <T> void sendRequest(
-        ShardQueue queue,
-        Operation operation,
-        Consumer<Consumer<T>> request,
-        Consumer<T> callback) {
-      long startNanos = scheduler.getNanos();
+        ShardQueue queue, Consumer<Consumer<T>> sender, Consumer<T> callback) {
       int otherActiveCount = queue.shard.activeCount;
       addActiveCount(queue, 1);
-      request.accept(
+      sender.accept(
           result -> {
             addActiveCount(queue, -1);
-            failingObjects.recordResult(
-                operation, queue.shard.index, startNanos, result instanceof Failed);
             if (ObjectStore.isResponse(result)) {
               queue.shard.limit.recordResponse(otherActiveCount, result instanceof Failed);
             }

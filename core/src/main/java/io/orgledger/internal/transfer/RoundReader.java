@@ -10,11 +10,11 @@ import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.membership.Membership;
-import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreHealth;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -61,13 +61,13 @@ final class RoundReader {
   /** Reports a failure once failures last, since the caller holds memory for the head. */
   void readHead(String key, Consumer<GetResult> callback) {
     store.getWhile(
-        () -> !getFailingObjects().isKeyFailing(key),
+        () -> !getStoreHealth().isKeyFailing(key),
         GetRequest.of(ObjectNames.getHeadName(key)),
         callback);
   }
 
-  FailingObjects getFailingObjects() {
-    return store.getFailingObjects();
+  StoreHealth getStoreHealth() {
+    return store.getHealth();
   }
 
   /**
@@ -77,7 +77,7 @@ final class RoundReader {
   void searchSealedLogs(String key, Consumer<Boolean> callback) {
     List<Long> logIds =
         membership.getView().getSealedLogIds().stream()
-            .filter(logId -> !expectsOffers(logId) && !getFailingObjects().isLogFailing(logId))
+            .filter(logId -> !expectsOffers(logId) && !getStoreHealth().isLogFailing(logId))
             .toList();
     listingSearch.searchLogs(logIds, key, callback);
   }

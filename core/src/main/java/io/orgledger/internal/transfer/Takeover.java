@@ -23,9 +23,9 @@ import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.FailingObjects;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreHealth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -252,7 +252,7 @@ final class Takeover {
         finish(null, router::route);
         return 0;
       }
-      if (state == State.DEFERRED && reader.getFailingObjects().isKeyShardFailing(key)) {
+      if (state == State.DEFERRED && reader.getStoreHealth().isKeyShardFailing(key)) {
         // Otherwise all idle keys would start during an outage, and precede the requests after it.
         scheduleInStep(SHARD_RETRY_NANOS, () -> deferStart(0, shouldStart));
         return 0;
@@ -385,9 +385,7 @@ final class Takeover {
 
   private void abandonPutIfFailing() {
     if (attempt != null
-        && reader
-            .getFailingObjects()
-            .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+        && reader.getStoreHealth().hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
       attempt.abandonPut();
       unresolvedRound = Math.max(unresolvedRound, attemptRound);
       retryFailingKey();
@@ -440,7 +438,7 @@ final class Takeover {
   }
 
   private boolean isStepFailing() {
-    FailingObjects failing = reader.getFailingObjects();
+    StoreHealth failing = reader.getStoreHealth();
     return readLogId == 0 ? failing.isKeyFailing(key) : failing.isLogFailing(readLogId);
   }
 
@@ -741,7 +739,7 @@ final class Takeover {
     }
     MemoryBudget.Account account = memory.getAccount().getLargeItemAccount();
     if (account.getHeldBytes() > 0
-        && reader.getFailingObjects().hasKeyFailedWithin(key, FAILURE_AGE_NANOS)) {
+        && reader.getStoreHealth().hasKeyFailedWithin(key, FAILURE_AGE_NANOS)) {
       retryFailingKey();
       return;
     }

@@ -65,6 +65,7 @@ public final class SimulatedStore {
   private LatencyModel latency = LatencyModel.S3_STANDARD;
 
   private long clockOffsetMillis;
+  private Predicate<String> versionedNames = name -> false;
   private int shardCount = 1;
   private LimitEnforcer limiter = new LimitEnforcer(ServiceLimits.NONE, 0);
   private long timeoutNanos = Duration.ofSeconds(2).toNanos();
@@ -116,6 +117,11 @@ public final class SimulatedStore {
   /** Sets the limits, except the idle timeout, since there are no connections. */
   public void setLimits(ServiceLimits limits) {
     limiter = new LimitEnforcer(limits, world.getNanos());
+  }
+
+  /** The puts of the names that satisfy {@code filter} report that they have created a version. */
+  public void enableVersioning(Predicate<String> filter) {
+    versionedNames = filter;
   }
 
   public void setListPageSize(int listPageSize) {
@@ -379,6 +385,7 @@ public final class SimulatedStore {
         world.updateDigest(accepted.etag().hashCode());
         Found current = new Found(request.body(), accepted.etag());
         observers.forEach(observer -> observer.onPutAccepted(request, previous, current));
+        return new Accepted(accepted.etag(), versionedNames.test(request.name()));
       }
       return result;
     }

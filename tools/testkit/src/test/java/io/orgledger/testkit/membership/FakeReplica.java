@@ -20,7 +20,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
-import io.orgledger.internal.store.StoreMonitor;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.stream.SlotScan;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -55,7 +55,7 @@ final class FakeReplica implements Membership.Host {
     this.process = process;
     this.loaded = loaded;
     name = settings.name();
-    var store = new StoreMonitor(process.getStore(), process);
+    var store = new StoreHealth(process.getStore(), process);
     storeClient = new StoreClient(store, process, () -> true);
     membership =
         new GossipMembership(

@@ -7,13 +7,17 @@ import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +30,11 @@ class StoreThrottlingTest {
 
   private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(20);
 
+  private static final String MISSED_TARGET = "rare seeds that narrowly miss the target";
+  private static final int MIN_SEED_COUNT = 12;
+  private static final int MAX_SEED_COUNT = 500;
+  private static final int MAX_KNOWN_MISS_COUNT = 3;
+
   private SimulatedWorld world = new SimulatedWorld(1);
   private SimulatedStore store = world.getStore();
   private long putCount;
@@ -35,29 +44,13 @@ class StoreThrottlingTest {
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 0.1, 0.2, 0.3, 0.5})
   void keepsThroughputWhenRequestsAreThrottledAtRandom(double throttledShare) {
-    // Commits have no concurrency limit, so their rate is what the store and the retries allow.
-    var unlimited = new StoreThrottlingTest();
-    unlimited.startWriters(1, Priority.COMMIT);
-    unlimited.store.setFaultProbabilities(Map.of(StoreFault.THROTTLE, throttledShare));
-    startWriters(1, Priority.TAKEOVER);
-    world.runFor(Duration.ofSeconds(1));
-
-    store.setFaultProbabilities(Map.of(StoreFault.THROTTLE, throttledShare));
-
-    double allowedRate = unlimited.measureRates().putsPerSecond();
-    assertThat(measureRates().putsPerSecond()).isGreaterThan(0.8 * allowedRate);
+    assertThat(measureShareOfAllowedRate(throttledShare)).isGreaterThan(0.8);
   }
 
   @ParameterizedTest
   @CsvSource({"1, 500", "1, 2000", "3, 2000", "20, 5500", "40, 5500"})
   void backsOffFromSaturatedStore(int replicaCount, int requestsPerSecond) {
-    limitRequestRate(requestsPerSecond);
-    startWriters(replicaCount, Priority.TAKEOVER);
-
-    Rates rates = measureRates();
-
-    assertThat(rates.putsPerSecond()).isGreaterThan(0.95 * requestsPerSecond);
-    assertThat(rates.attemptsPerPut()).isLessThan(1.4);
+    assertThat(measureShareOfCapacity(replicaCount, requestsPerSecond, 1.4)).isGreaterThan(0.95);
   }
 
   @ParameterizedTest
@@ -67,21 +60,26 @@ class StoreThrottlingTest {
   }
 
   @Test
-  @ExpectedFailure(message = "to be greater than")
+  @ExpectedFailure(message = MISSED_TARGET)
   void keepsThroughputAtRandomThrottlingWithEverySeed() {
-    for (long seed = 1; seed <= 500; seed++) {
-      createWithSeed(seed).keepsThroughputWhenRequestsAreThrottledAtRandom(0.5);
-    }
+    assertEverySeedReaches(
+        0.8, 0.65, 1, seed -> createWithSeed(seed).measureShareOfAllowedRate(0.5));
   }
 
   @Test
-  @ExpectedFailure(message = "to be greater than")
+  @ExpectedFailure(message = MISSED_TARGET)
   void backsOffFromSaturatedStoreWithEverySeed() {
-    for (long seed = 1001; seed <= 1100; seed++) {
-      createWithSeed(seed).backsOffFromSaturatedStore(1, 500);
-      createWithSeed(seed).backsOffFromSaturatedStore(1, 2000);
-      createWithSeed(seed).backsOffFromSaturatedStore(3, 2000);
-    }
+    assertEverySeedReaches(
+        0.95,
+        0.93,
+        1001,
+        seed ->
+            DoubleStream.of(
+                    createWithSeed(seed).measureShareOfCapacity(1, 500, 1.4),
+                    createWithSeed(seed).measureShareOfCapacity(1, 2000, 1.4),
+                    createWithSeed(seed).measureShareOfCapacity(3, 2000, 1.4))
+                .min()
+                .orElseThrow());
   }
 
   @Test
@@ -112,7 +110,7 @@ class StoreThrottlingTest {
   @Test
   void limitsOnlyTheShardThatIsSaturated() {
     SimulatedProcess process = world.startProcess("replica");
-    var stores = new StoreScheduler(new TwoShardStore(process.getStore()), process, new Metrics());
+    var stores = createScheduler(new TwoShardStore(process.getStore()), process);
     var client = new StoreClient(stores.getStore(Priority.TAKEOVER), process, () -> true);
     int[] throttledCount = {0};
     store.setFaultSelector(
@@ -131,6 +129,56 @@ class StoreThrottlingTest {
 
     assertThat(measureRates().putsPerSecond()).isGreaterThan(4_500);
     assertThat(throttledCount[0] / MEASUREMENT_DURATION.toSeconds()).isLessThan(200);
+  }
+
+  /**
+   * Fails with {@code MISSED_TARGET} only if {@code target} is missed as rarely and as narrowly as
+   * the known issue states. Any other miss is a regression, and fails with another message.
+   */
+  private static void assertEverySeedReaches(
+      double target, double lowestKnownShare, long firstSeed, LongToDoubleFunction measureShare) {
+    List<Long> missingSeeds = new ArrayList<>();
+    for (int count = 0;
+        count < MIN_SEED_COUNT || (missingSeeds.isEmpty() && count < MAX_SEED_COUNT);
+        count++) {
+      long seed = firstSeed + count;
+      double share = measureShare.applyAsDouble(seed);
+      assertThat(share).as("share with seed %d", seed).isGreaterThan(lowestKnownShare);
+      if (share <= target) {
+        missingSeeds.add(seed);
+      }
+    }
+    assertThat(missingSeeds).as("seeds that miss").hasSizeLessThanOrEqualTo(MAX_KNOWN_MISS_COUNT);
+    assertThat(missingSeeds).as(MISSED_TARGET).isEmpty();
+  }
+
+  private double measureShareOfAllowedRate(double throttledShare) {
+    // Commits have no concurrency limit, so their rate is what the store and the retries allow.
+    var unlimited = new StoreThrottlingTest();
+    unlimited.startWriters(1, Priority.COMMIT);
+    unlimited.store.setFaultProbabilities(Map.of(StoreFault.THROTTLE, throttledShare));
+    startWriters(1, Priority.TAKEOVER);
+    world.runFor(Duration.ofSeconds(1));
+
+    store.setFaultProbabilities(Map.of(StoreFault.THROTTLE, throttledShare));
+
+    return measureRates().putsPerSecond() / unlimited.measureRates().putsPerSecond();
+  }
+
+  private double measureShareOfCapacity(
+      int replicaCount, int requestsPerSecond, double maxAttemptsPerPut) {
+    limitRequestRate(requestsPerSecond);
+    startWriters(replicaCount, Priority.TAKEOVER);
+
+    Rates rates = measureRates();
+
+    assertThat(rates.attemptsPerPut()).isLessThan(maxAttemptsPerPut);
+    return rates.putsPerSecond() / requestsPerSecond;
+  }
+
+  private static StoreScheduler createScheduler(ObjectStore store, SimulatedProcess process) {
+    var health = new StoreHealth(store, process);
+    return new StoreScheduler(health, health, process, new Metrics());
   }
 
   private static StoreThrottlingTest createWithSeed(long seed) {
@@ -159,7 +207,7 @@ class StoreThrottlingTest {
   private void startWriters(int replicaCount, Priority priority) {
     for (int replicaIndex = 0; replicaIndex < replicaCount; replicaIndex++) {
       SimulatedProcess process = world.startProcess("replica-" + replicaIndex);
-      var stores = new StoreScheduler(process.getStore(), process, new Metrics());
+      var stores = createScheduler(process.getStore(), process);
       var client = new StoreClient(stores.getStore(priority), process, () -> true);
       for (int index = 0; index < WRITER_COUNT; index++) {
         process.execute(() -> putRepeatedly(client));

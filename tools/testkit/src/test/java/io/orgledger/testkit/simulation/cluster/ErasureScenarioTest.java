@@ -4,6 +4,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.page.StateSettings;
@@ -238,6 +239,35 @@ class ErasureScenarioTest {
     assertErasedInTime();
     scenario.healAll();
     scenario.world.waitUntil(c::isReady, Duration.ofSeconds(20));
+  }
+
+  /** Each shard is a bucket, so versioning may cover only the key or only an earlier log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysPendingAndNamesCauseOncePutCreatesVersion(boolean isInEarlierLog) {
+    spreadContent(ClusterSettings.DEFAULT);
+    String prefix = isInEarlierLog ? ObjectNames.getLogPrefix(c.getLogId()) : HEAD_NAME;
+    scenario.store.enableVersioning(name -> name.startsWith(prefix));
+
+    erase(a);
+    scenario.world.runFor(STATED_TIME);
+
+    assertThat(isComplete()).as("erasure is complete").isFalse();
+    assertThat((isInEarlierLog ? c : a).getMetric("problems{kind=\"bucket_versioning\"}"))
+        .isEqualTo(1);
+    scenario.saveWrites(a, 1);
+  }
+
+  @Test
+  void deletesProbeObjectAmongPages() {
+    spreadContent(ClusterSettings.DEFAULT);
+    String name = ObjectNames.getPageName(KEY, 1, 1) + ".probe";
+    scenario.store.getObjects().put(name, new Found(ByteString.copyFromUtf8("0"), "probe"));
+
+    erase(a);
+
+    assertErasedInTime();
+    assertThat(scenario.store.getObjects().keySet()).doesNotContain(name);
   }
 
   @Test

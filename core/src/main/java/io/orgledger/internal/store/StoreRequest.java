@@ -1,0 +1,33 @@
+package io.orgledger.internal.store;
+
+/**
+ * What the store stack knows of a request. It is equal for all attempts of one operation.
+ *
+ * @param name the object, the prefix of a listing, or the first object of a deletion
+ */
+public record StoreRequest(Method method, String name, ObjectKind kind) {
+  /** The operations of {@link ObjectStore}. */
+  public enum Method {
+    GET,
+    PUT,
+    LIST,
+    DELETE
+  }
+
+  public static StoreRequest of(Method method, String name) {
+    return new StoreRequest(method, name, ObjectKind.fromName(name));
+  }
+
+  /** A root that stops advancing gets its replica sealed, and a group waits for each segment. */
+  public boolean isCommit() {
+    return method == Method.PUT && (kind == ObjectKind.ROOT || kind == ObjectKind.SLOT);
+  }
+
+  /**
+   * Returns whether the result overtakes the protocol thread's queued events. A peer handshake, and
+   * so the first ping of a connection, waits for the read of a peer key.
+   */
+  public boolean hasUrgentCallback() {
+    return isCommit() || (method == Method.GET && kind == ObjectKind.PEER_KEY);
+  }
+}
