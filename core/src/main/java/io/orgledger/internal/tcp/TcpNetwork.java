@@ -3,7 +3,6 @@ package io.orgledger.internal.tcp;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -272,7 +271,6 @@ public final class TcpNetwork implements Network, AutoCloseable {
     try {
       return ServerTls.createBuilder(
               loop.getNetworkContext().owner(), tls.certificateChain(), tls.privateKey())
-          .sslProvider(SslProvider.JDK)
           .build();
     } catch (Exception e) {
       throw Futures.newFailure("cannot listen on " + address + ": " + Futures.describeError(e));

@@ -12,6 +12,7 @@ import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
@@ -66,6 +67,9 @@ public final class Transport {
         new NetClientOptions().setConnectTimeout(CONNECT_TIMEOUT_MILLIS).setTcpKeepAlive(true);
     if (tls != null) {
       options.setSsl(true).setHostnameVerificationAlgorithm("HTTPS");
+      if (OpenSSLEngineOptions.isAvailable()) {
+        options.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
       if (tls.trustedCertificates() != null) {
         options.setTrustOptions(
             new PemTrustOptions().addCertPath(tls.trustedCertificates().toString()));

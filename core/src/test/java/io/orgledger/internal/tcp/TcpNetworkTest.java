@@ -389,8 +389,8 @@ class TcpNetworkTest {
             .withServerName("replicas.test");
     TestPeer receiver = createPeer(bucket, tls, false);
     TestPeer sender = createPeer(bucket, tls, false);
-    // A record of 16 KiB with the first half of a ClientHello.
-    byte[] record = Arrays.copyOf(HexFormat.of().parseHex("160301400001007fff"), 5 + (16 << 10));
+    // A record of 16 KiB with all but four bytes of the longest ClientHello that BoringSSL takes.
+    byte[] record = Arrays.copyOf(HexFormat.of().parseHex("160301400001004000"), 5 + (16 << 10));
     List<Socket> sockets = new ArrayList<>();
     try {
       for (int index = 0; index < 700; index++) {
