@@ -58,6 +58,17 @@ final class BenchDeployTest {
     }
   }
 
+  @Test
+  void reconnectsTheJavaClientAfterAllReplicasAreReplaced() throws IOException {
+    JsonNode report =
+        runBench(
+            "--interface client --replicas 1 --keys 5 --key-size-scale 0 --rate 20 --warm-up 0"
+                + " --scenario cold-start --fault-after 1 --duration 3 --retry-timeout 30");
+
+    assertThat(report.at("/counters/failed_writes").asInt(-1)).isZero();
+    assertThat(report.at("/counters/round_changes").asInt()).isPositive();
+  }
+
   private static JsonNode runBench(String flags) throws IOException {
     CommandResult result = runCommand("bench --json " + flags);
     assertThat(result.exitCode()).as(result.toString()).isZero();

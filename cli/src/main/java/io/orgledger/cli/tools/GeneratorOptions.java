@@ -92,7 +92,7 @@ final class GeneratorOptions {
       case HTTP ->
           new HttpSettings(
               deployment::getReplicaUrls, getConnectionLimit() / threadCount, apiToken);
-      case CLIENT -> ClientTransport.createFactory(deployment.fetchMembers().values(), apiToken);
+      case CLIENT -> ClientTransport.createFactory(deployment.fetchSeeds(), apiToken);
     };
   }
 

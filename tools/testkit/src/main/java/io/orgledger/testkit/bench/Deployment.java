@@ -24,6 +24,7 @@ public final class Deployment implements AutoCloseable {
   private final @Nullable LocalStore localStore;
   private final List<AdminClient> emulators;
   private @Nullable LocalCluster localCluster;
+  private volatile @Nullable SeedBalancer seedBalancer;
   private OperationsClient operationsClient = OperationsClient.ANONYMOUS;
   private volatile List<URI> replicaUrls = List.of();
 
@@ -94,10 +95,20 @@ public final class Deployment implements AutoCloseable {
     throw requireNonNullElse(firstFailure, new IOException("the deployment has no replica"));
   }
 
+  /** Returns the seeds of a Java client: the current replicas, and a balancer for later ones. */
+  public synchronized List<String> fetchSeeds() throws IOException {
+    List<String> seeds = new ArrayList<>(fetchMembers().values());
+    if (seedBalancer == null) {
+      seedBalancer = new SeedBalancer(() -> List.copyOf(fetchMembers().values()));
+    }
+    seeds.add(seedBalancer.getAddress());
+    return seeds;
+  }
+
   /** Returns a new Java client, which the caller closes. */
   public OrgledgerClient createClient() throws IOException {
     var builder = OrgledgerClient.newBuilder();
-    fetchMembers().values().forEach(builder::addSeed);
+    fetchSeeds().forEach(builder::addSeed);
     String token = operationsClient.bearerToken();
     return (token == null ? builder : builder.setToken(token)).build();
   }
@@ -150,6 +161,9 @@ public final class Deployment implements AutoCloseable {
   @Override
   public void close() {
     killReplicas();
+    if (seedBalancer != null) {
+      seedBalancer.close();
+    }
     if (localStore != null) {
       localStore.close();
     }

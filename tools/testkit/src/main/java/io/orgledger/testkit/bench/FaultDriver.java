@@ -60,7 +60,7 @@ final class FaultDriver {
       case KILL_STORE -> killStore();
       case OVERLOAD -> {
         long endNanos = startNanos + plan.duration().toNanos();
-        timeline.faults().add(new Fault("overload", startNanos, endNanos));
+        timeline.faults().add(new Fault(Timeline.OVERLOAD, startNanos, endNanos));
       }
     }
     return timeline;

@@ -322,6 +322,10 @@ public final class Report {
     if (jobs != null && jobs.missingCount() > 0) {
       problems.add(jobs.missingCount() + " jobs had not run by the end of --duration");
     }
+    long failedCount = getHistogram(Series.FAILED_WRITE, startSecond, endSecond).getTotalCount();
+    if (failedCount > 0 && !run.timeline().hasFault(Timeline.OVERLOAD)) {
+      problems.add(failedCount + " writes of the measured period were never acknowledged");
+    }
     if (writeCount == 0) {
       problems.add("no write was acknowledged in the measured period");
     }

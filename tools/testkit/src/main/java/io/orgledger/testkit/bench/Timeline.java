@@ -5,6 +5,9 @@ import java.util.List;
 
 /** What happened to the replicas and their keys during a run. All times are epoch times. */
 public record Timeline(List<Fault> faults, List<ReplicaEvent> events, List<KeyMove> moves) {
+  /** The name of the only fault whose run retries no refused write. */
+  static final String OVERLOAD = "overload";
+
   /** A fault. A kill ends when it starts. */
   public record Fault(String name, long startNanos, long endNanos) {}
 
@@ -20,6 +23,10 @@ public record Timeline(List<Fault> faults, List<ReplicaEvent> events, List<KeyMo
       CONT,
       EXIT
     }
+  }
+
+  boolean hasFault(String name) {
+    return faults.stream().anyMatch(fault -> fault.name().equals(name));
   }
 
   static Timeline createEmpty() {

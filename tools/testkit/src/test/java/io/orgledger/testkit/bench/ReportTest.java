@@ -47,7 +47,20 @@ final class ReportTest {
     assertThat(report.at("/store_per_moved_key/PUT").asDouble()).isEqualTo(1);
     assertThat(report.at("/store_per_moved_key/GET").asDouble()).isEqualTo(5);
     assertThat(report.at("/store_after_fault/peak_to_steady").asDouble()).isEqualTo(13);
-    assertThat(report.path("result").asText()).isEqualTo("unverified");
+  }
+
+  @Test
+  void failsIfWritesFailedUnlessTheRunIsAnOverload() throws IOException {
+    RunResult run = RunResult.mergeFiles(List.of(writePartition(0), writePartition(1)));
+
+    JsonNode report = Report.createReport(run, null, null);
+    long faultNanos = FAULT_SECOND * NANOS_PER_SECOND;
+    run.timeline().faults().add(new Fault(Timeline.OVERLOAD, faultNanos, faultNanos));
+    JsonNode overloadReport = Report.createReport(run, null, null);
+
+    assertThat(report.path("result").asText()).isEqualTo("failed");
+    assertThat(report.at("/problems/0").asText()).startsWith("20 writes");
+    assertThat(overloadReport.path("result").asText()).isEqualTo("unverified");
   }
 
   @Test
