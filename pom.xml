@@ -395,6 +395,17 @@
       </build>
     </profile>
     <profile>
+      <!-- The fast tier of tests. It takes a sixth of the time, and is off by default because it
+        omits most fault scenarios and the simulator's seeds. Use it while you edit
+        (journal/decisions/testing/fast-tier.md). -->
+      <id>fast</id>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+        <forkCount>4</forkCount>
+        <argLine>-XX:TieredStopAtLevel=1</argLine>
+      </properties>
+    </profile>
+    <profile>
       <!-- Off by default, so that the main build does not download Spring Boot. -->
       <id>examples</id>
       <modules>

@@ -130,6 +130,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [acceptance](decisions/testing/acceptance.md) | A black-box checker that shares no code with the product | Current |
 | [chaos-checker](decisions/testing/chaos-checker.md) | Checking histories of real processes without a search | Current |
 | [emulator-storage](decisions/testing/emulator-storage.md) | The emulator has its own segment files | Current |
+| [fast-tier](decisions/testing/fast-tier.md) | Slow test classes are tagged, and a profile excludes them | Current |
 | [fuzzing](decisions/testing/fuzzing.md) | Fuzzing parsed messages, not bytes | Current |
 | [load-generator](decisions/testing/load-generator.md) | An open-loop generator that verifies every total | Current |
 | [simulated-cpu](decisions/testing/simulated-cpu.md) | CPU time in the simulator | Current |

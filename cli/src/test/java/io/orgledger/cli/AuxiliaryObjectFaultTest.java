@@ -12,11 +12,13 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.Ledger;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Faults of the objects that no key's state depends on. */
 @Timeout(30)
+@Tag("slow")
 class AuxiliaryObjectFaultTest extends RestoreFixture {
   @Test
   void doesNotStartWithDamagedQuarantine() throws Exception {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,7 @@ import picocli.CommandLine;
 
 /** Runs the commands in JVMs whose heap is smaller than the organizations in flight. */
 @Timeout(300)
+@Tag("slow")
 class BackupMemoryTest {
   private static final int LARGE_ORG_COUNT = 8;
   private static final int LARGE_ORG_BYTES = 6 << 20;

@@ -12,6 +12,7 @@ import io.orgledger.emulator.EmulatorOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -21,6 +22,7 @@ import picocli.CommandLine;
 
 /** Runs {@code bench} with real replica processes. */
 @Timeout(180)
+@Tag("slow")
 final class BenchCommandTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 

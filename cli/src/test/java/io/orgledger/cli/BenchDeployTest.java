@@ -10,12 +10,14 @@ import io.orgledger.emulator.EmulatorOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code bench} on keys with a history, with real replica processes. */
 @Timeout(180)
+@Tag("slow")
 final class BenchDeployTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The head of {@code acme} is deleted from outside while a log lists its key. */
 @Timeout(60)
+@Tag("slow")
 class DeletedHeadExportTest {
   @TempDir Path directory;
   @AutoClose TestDeployment deployment;

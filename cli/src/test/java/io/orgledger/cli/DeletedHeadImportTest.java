@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports an organization whose head was deleted from outside after its export. */
 @Timeout(90)
+@Tag("slow")
 class DeletedHeadImportTest extends RestoreFixture {
   private static final String HEAD_NAME = ObjectNames.getHeadName("acme");
   private static final int LATER_EVENT_COUNT = 8;

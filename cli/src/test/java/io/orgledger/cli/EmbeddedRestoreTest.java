@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service without the ledger, restored from an export with four keys. */
 @Timeout(60)
+@Tag("slow")
 class EmbeddedRestoreTest {
   private static final Outbox<String, Empty> MAIL =
       Outbox.of("mail", Codec.STRING, Codec.EMPTY, (transaction, id, message, answer) -> {});

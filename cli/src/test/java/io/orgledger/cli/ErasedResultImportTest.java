@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Imports a format 1 export in which only a stored answer shows an erasure. */
 @Timeout(60)
+@Tag("slow")
 class ErasedResultImportTest extends RestoreFixture {
   private static final String LEDGER_PREFIX = "\0orgledger/ledger/";
 

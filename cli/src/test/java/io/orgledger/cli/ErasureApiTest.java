@@ -19,12 +19,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Erases an organization over HTTP, and searches answers, exports and the bucket for a marker. */
 @Timeout(120)
+@Tag("slow")
 class ErasureApiTest {
   private static final String MARKER = "Mallory-Marker";
   private static final String ORG = "/v1/orgs/acme";

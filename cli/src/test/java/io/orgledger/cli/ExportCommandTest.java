@@ -25,10 +25,12 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
+@Tag("slow")
 class ExportCommandTest extends RestoreFixture {
 
   /** Interrupts an export once it has written {@code maxOrgCount} organizations. */

@@ -27,12 +27,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What format 2 adds to a key must behave the same after a restore. */
 @Timeout(60)
+@Tag("slow")
 class ExportRoundTripTest {
   private static final String KEY = "acme";
   private static final Namespace LIBRARY = new Namespace("library");

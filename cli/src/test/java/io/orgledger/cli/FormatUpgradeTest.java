@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades the golden bucket of a killed fleet. {@link Format1ProcessTest} has running ones. */
 @Timeout(60)
+@Tag("slow")
 class FormatUpgradeTest {
   private final Map<String, ByteString> golden = GoldenFleet.loadObjects();
   @AutoClose private final TestDeployment deployment;

@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Every later release must open the bucket of a killed fleet of each earlier format whole. */
 @Timeout(60)
+@Tag("slow")
 class GoldenFleetTest {
   private final Map<String, ByteString> objects = GoldenFleet.loadObjects();
   private final FleetRecording recording = GoldenFleet.loadRecording();

@@ -14,11 +14,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Step 4 of "Restore from an export" in docs/recovery.md, with a provider that forgot its keys. */
 @Timeout(120)
+@Tag("slow")
 class RestoreBillingTest extends RestoreFixture {
   /** Each organization is named after what happens to its job, or to itself, after the export. */
   private static final List<String> CHARGED_ORGS =

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of "Restore from an export" in docs/recovery.md. */
 @Timeout(60)
+@Tag("slow")
 class RestoreProcedureTest extends RestoreFixture {
   private static final String ORG = "/v1/orgs/acme";
 

@@ -20,12 +20,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pauses, declines and collections of "Restore from an export" in docs/recovery.md. */
 @Timeout(60)
+@Tag("slow")
 class RestoreReconciliationTest extends RestoreFixture {
   /** Each has one invoice that is collecting in the backup, and is named after its history. */
   private static final List<String> EXPORTED_ORGS =

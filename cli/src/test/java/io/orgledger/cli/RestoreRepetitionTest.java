@@ -19,11 +19,13 @@ import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The imports and webhook runs in step 4 of "Restore from an export" in docs/recovery.md. */
 @Timeout(60)
+@Tag("slow")
 class RestoreRepetitionTest extends RestoreFixture {
   private static final String ORG = "/v1/orgs/acme";
   private static final String ACTION = "'action':{'type':'webhook','payload':7}";

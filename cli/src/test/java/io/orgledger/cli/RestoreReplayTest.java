@@ -31,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
  * organization. The restored cluster must equal its source, and must collect nothing again.
  */
 @Timeout(180)
+@Tag("slow")
 class RestoreReplayTest extends RestoreFixture {
   private static final int ORG_COUNT = 60;
 

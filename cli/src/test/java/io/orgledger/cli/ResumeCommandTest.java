@@ -22,12 +22,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
+@Tag("slow")
 class ResumeCommandTest extends RestoreFixture {
   private static final String LINE =
       "{'org':'%s','jobs':[{'id':'j','cron':'@monthly','action':{'type':'webhook'}}]}\n";

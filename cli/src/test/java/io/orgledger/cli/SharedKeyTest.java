@@ -47,6 +47,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * application}, {@code both} and {@code erased}. Their import keeps the stored names of format 1.
  */
 @Timeout(60)
+@Tag("slow")
 class SharedKeyTest {
   private static final Instant FAR_FUTURE = Instant.parse("2100-01-01T00:00:00Z");
   private static final PageRequest PAGE = PageRequest.newBuilder().setLimit(100).build();

@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever application code throws costs only its own call. */
 @Timeout(20)
+@Tag("slow")
 class CallbackFailureTest {
   private static final Outbox<Empty, Empty> OUTBOX =
       Outbox.of("mail", Codec.EMPTY, Codec.EMPTY, (transaction, id, message, answer) -> {});

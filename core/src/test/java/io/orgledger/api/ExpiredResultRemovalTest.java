@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes over keys whose heads lack {@code format1_erasure_searched}, as those of 0ae465f do. */
 @Timeout(30)
+@Tag("slow")
 class ExpiredResultRemovalTest {
   private static final long EXPIRED_RESULT = 0x1234_5678_9abc_def1L;
   private static final Write<Long> INVOICE =

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** No attempt times out in these tests, so whatever waits for the stuck outbox waits forever. */
 @Timeout(60)
+@Tag("slow")
 class OutboxIsolationTest {
   private static final Duration HOUR = Duration.ofHours(1);
   private static final Outbox<Empty, Empty> STUCK = createOutbox("stuck");

@@ -22,9 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Application code that blocks or stops the protocol thread. */
+@Tag("slow")
 class QuarantineTest {
   private static final String KEY = "acme";
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Timers and the outbox through the whole protocol. */
+@Tag("slow")
 class ScheduledWorkTest {
   private static final Outbox<Long, Long> PAYMENTS =
       Outbox.of(

@@ -22,8 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class StoreAccessTest {
   private static final Outbox<Long, Empty> NOTICES =
       Outbox.of("notices", Codec.LONG, Codec.EMPTY, (transaction, id, message, answer) -> {});

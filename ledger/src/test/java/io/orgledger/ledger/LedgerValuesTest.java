@@ -32,6 +32,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Values that only some clients send, or only large organizations have. */
 @Timeout(120)
+@Tag("slow")
 class LedgerValuesTest {
   @AutoClose
   private final InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1);

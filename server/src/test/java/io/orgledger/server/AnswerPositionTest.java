@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Answers after a call of the replica was resent, stuck or blocked. */
 @Timeout(60)
+@Tag("slow")
 class AnswerPositionTest {
   private static final String JOB =
       "{'cron':'@yearly','action':{'type':'webhook','payload':'first'}}";

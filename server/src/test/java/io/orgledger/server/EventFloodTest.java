@@ -25,9 +25,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One organization has a request pending on each of many connections. */
+@Tag("slow")
 class EventFloodTest {
   private static final int FLOOD_CONNECTION_COUNT = 300;
 

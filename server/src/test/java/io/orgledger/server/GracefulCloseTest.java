@@ -28,12 +28,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
+@Tag("slow")
 class GracefulCloseTest {
   private static final String PROBE = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
   private static final String CLOSE_HEADER = "connection: close\r\n";

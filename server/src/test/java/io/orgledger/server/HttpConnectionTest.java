@@ -21,9 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The framing of requests and answers, and the points at which a connection closes. */
+@Tag("slow")
 class HttpConnectionTest {
   private static final String PROBE = formatRequest("GET", "/healthz", "");
   private static final String CLOSE_HEADER = "connection: close\r\n";

@@ -30,11 +30,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Large and slow requests, with the memory budget of a 512 MB heap. */
 @Timeout(25)
+@Tag("slow")
 class HttpMemoryTest {
   private static final String BLOCKED_ORG = "blocked";
 

@@ -11,11 +11,13 @@ import io.orgledger.server.MockProvider.Reply;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class InvoicesApiTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet();
 

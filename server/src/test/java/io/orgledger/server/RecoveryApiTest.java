@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Collections and jobs through crashes and outages. Each test moves the fleet's clock. */
+@Tag("slow")
 class RecoveryApiTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet();
 

@@ -13,11 +13,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Fleet listings whose read of an organization never ends. */
 @Timeout(60)
+@Tag("slow")
 class StalledListingTest {
   @AutoClose
   private final InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 1);

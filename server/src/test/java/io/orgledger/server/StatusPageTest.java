@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.openqa.selenium.By;
@@ -28,6 +29,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 /**
  * Runs the page in headless Chromium, and leaves a screenshot in {@code target/status-page.png}.
  */
+@Tag("slow")
 class StatusPageTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet();
   private static final String TOKEN = "secret-api-token";

@@ -11,11 +11,13 @@ import io.orgledger.server.MockProvider.Reply;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each test starts with a paused organization whose collection has lost all of its answers. */
+@Tag("slow")
 class UnansweredCollectionTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet("admin-token-for-tests");
 

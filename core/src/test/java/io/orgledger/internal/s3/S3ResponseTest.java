@@ -60,6 +60,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 
 /** Tests the S3 adapter against scripted responses that the emulator does not produce. */
 @Timeout(60)
+@Tag("slow")
 class S3ResponseTest {
   private static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
 

@@ -26,10 +26,12 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a state with a map and a list of requests, through checkpoints and takeovers. */
+@Tag("slow")
 class KeyStateModelTest {
   private static final int STEP_COUNT = 600;
   private static final String[] NAME_PARTS = {"a", "b", "c", "/", "\0", "é", "\uffee", "😀"};

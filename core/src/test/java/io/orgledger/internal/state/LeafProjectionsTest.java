@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Point reads of values of 8,000 bytes, from leaves of 56 MB, with a limit of 40 MiB and no cache.
  */
+@Tag("slow")
 class LeafProjectionsTest {
   private static final int ENTRY_COUNT = 7000;
   private static final int VALUE_BYTES = 8000;

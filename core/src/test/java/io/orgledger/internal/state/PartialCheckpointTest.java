@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoints that end between two batches of leaves. */
+@Tag("slow")
 class PartialCheckpointTest {
   private static final int NAME_COUNT = 2_000;
   private static final int HEAD_BUFFER_BYTES = 4 << 10;

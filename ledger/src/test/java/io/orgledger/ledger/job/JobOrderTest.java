@@ -21,12 +21,14 @@ import io.orgledger.ledger.storage.LedgerOperations;
 import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An hourly event job and a daily invoice job on one organization. */
+@Tag("slow")
 class JobOrderTest {
   private final JobDefinition.Builder eventJob =
       JobDefinition.newBuilder()

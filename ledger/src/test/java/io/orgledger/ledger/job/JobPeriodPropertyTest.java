@@ -19,12 +19,14 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Random changes of zone around transitions, while runs are late or failed. Each local time of the
  * schedule must have one run, whatever the edits were, so a restore can repeat them at any time.
  */
+@Tag("slow")
 class JobPeriodPropertyTest {
   private static final List<String> ZONES =
       List.of(

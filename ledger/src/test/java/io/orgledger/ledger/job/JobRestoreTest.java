@@ -12,11 +12,13 @@ import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.webhook.Deliveries;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An edit that is repeated after a restore finds runs due that the original edit had moved. */
+@Tag("slow")
 class JobRestoreTest {
   private static final InvoiceRequest FEE =
       InvoiceRequest.newBuilder()

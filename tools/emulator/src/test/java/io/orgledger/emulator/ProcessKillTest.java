@@ -9,10 +9,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends SIGKILL to a real process while writes, reads, compaction and snapshots are running. */
+@Tag("slow")
 class ProcessKillTest {
   private static final int WRITER_COUNT = 8;
   private static final int KILL_COUNT = Integer.getInteger("killCount", 3);

@@ -21,12 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts on torn and damaged files, space reclamation, and the audit trail. */
+@Tag("slow")
 class RecoveryTest {
   private static final int SEGMENT_BYTES = 32 << 10;
 

@@ -26,12 +26,14 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Concurrency, faults, simulated latency and statistics, over plain HTTP. */
+@Tag("slow")
 class ServerTest {
   private static final byte[] NO_BODY = new byte[0];
   private static final String OBJECT_URI = "/" + BUCKET + "/a";

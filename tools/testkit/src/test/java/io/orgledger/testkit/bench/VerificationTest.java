@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the load generator and the verifier against correct and defective servers. */
 @Timeout(60)
+@Tag("slow")
 final class VerificationTest {
   private static final int KEY_COUNT = 200;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);

@@ -31,11 +31,13 @@ import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Keys and their writes are counted by the heap that they take, on every path to a holder. */
+@Tag("slow")
 class HeapAccountingTest {
   private static final int MEGABYTE = 1 << 20;
   private static final int DEFAULT_MEMORY_BYTES = 320 * MEGABYTE;

@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a replica retains for its callers stays within its memory budget. */
+@Tag("slow")
 class MemoryBoundTest {
   private static final int MEGABYTE = 1 << 20;
 

@@ -13,12 +13,14 @@ import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Replaces some of the messages between live engines by mutations, through a join, a drain and a
  * crash. Peers are trusted, so a mutation may cause a wrong answer, but no hang and no exception.
  */
+@Tag("slow")
 class PeerFuzzTest {
   @Test
   void keepsRunningAfterMutatedPeerMessages() {

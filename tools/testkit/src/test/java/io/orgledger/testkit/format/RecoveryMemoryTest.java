@@ -30,11 +30,13 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The records of a sealed log are on the heap only while a reservation covers them. */
+@Tag("slow")
 class RecoveryMemoryTest {
   private static final int MEMORY_BYTES = 64 << 20;
   private static final int KEY_COUNT = 300;

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Damages one object of a golden bucket, and then runs fsck and a replica on it. An exception on
  * the protocol thread, a fatal error or an unanswered request fails the test.
  */
+@Tag("slow")
 class StorageFuzzTest {
   private static final int HEADER_BYTES = 6;
   private static final int TYPE_OFFSET = 5;

@@ -23,11 +23,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica survives the failure of others whose keys exceed its memory budget. */
+@Tag("slow")
 class SurvivorMemoryTest {
   private static final int SURVIVOR_BYTES = 8 << 20;
   private static final int DEFAULT_BYTES = 320 << 20;

@@ -16,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Fault cases 13 to 15 as clients of the production engine see them. */
+@Tag("slow")
 class EngineFaultTest {
   @SeededTest
   void boundsRoundsWhileViewsDifferForOneMinute(long seed) {

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 
 /** Dead replicas are sealed, and working ones are not. All times are simulated. */
+@Tag("slow")
 class FailureDetectionTest {
   @SeededTest
   void sealsKilledReplicaAfterShortWait(long seed) {

@@ -20,9 +20,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A replica gives up its keys if a peer would serve them better, and only then. */
+@Tag("slow")
 class HealthTest {
   private static final List<StoreFault> FAILURES =
       List.of(StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.DROP_RESPONSE);

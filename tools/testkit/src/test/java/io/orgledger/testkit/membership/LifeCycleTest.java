@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Joining, generations, leaving, retirement and the convergence of views. */
+@Tag("slow")
 class LifeCycleTest {
   /** Fault case 13, second part. */
   @SeededTest

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One member of a large fleet keeps committing, but most of its acks are lost. */
+@Tag("slow")
 class LossyMemberTest {
   private static final int REPLICA_COUNT = 400;
 

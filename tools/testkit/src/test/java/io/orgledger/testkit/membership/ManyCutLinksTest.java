@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A replica has more silent links than it probes at the full rate. */
+@Tag("slow")
 class ManyCutLinksTest {
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
 

@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** No member of a large fleet gets membership messages from more than a few others. */
+@Tag("slow")
 class OverlayLoadTest {
   private static final int REPLICA_COUNT = 200;
   private static final int MAX_SENDER_COUNT = 40;

@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Cut links are relayed, and one side of a partition stays. All times are simulated. */
+@Tag("slow")
 class PartitionTest {
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(3);
 

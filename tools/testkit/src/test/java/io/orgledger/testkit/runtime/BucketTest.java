@@ -45,6 +45,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** Tests the S3 adapter, the start-up probe and sharding against the emulator. */
 @Timeout(60)
+@Tag("slow")
 class BucketTest {
   private static final String SECRET_KEY = "secret";
   private static final ByteString BODY = ByteString.copyFromUtf8("0123456789");

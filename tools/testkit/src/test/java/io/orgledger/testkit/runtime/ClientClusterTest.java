@@ -16,12 +16,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Java client against embedded replicas on a sharded store. */
 @Timeout(120)
+@Tag("slow")
 class ClientClusterTest {
   private static final int KEY_COUNT = 50;
   private static final Command<Long, Long> ADD =

@@ -21,12 +21,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the Java client reports for its own resends, and for a renamed command. */
 @Timeout(60)
+@Tag("slow")
 class ClientOutcomeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /** Which replicas may join a cluster. */
 @Timeout(60)
+@Tag("slow")
 public class JoinTest {
   private static final Command<Long, Long> ADD = createCommand("add");
   private static final int KEY_COUNT = 20;

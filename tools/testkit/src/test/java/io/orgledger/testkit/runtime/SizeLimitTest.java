@@ -17,12 +17,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A proxy in front of the store starts to answer 413 while a replica runs. */
 @Timeout(60)
+@Tag("slow")
 class SizeLimitTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int NAME_COUNT = 2000;

@@ -19,12 +19,14 @@ import java.util.function.Consumer;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Measures the store's concurrency limit with 192 writers on each replica, as in a takeover. */
+@Tag("slow")
 class StoreThrottlingTest {
   private static final int WRITER_COUNT = 192;
 

@@ -7,11 +7,13 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The successor's CPU is above the target load, so paced moves have their lowest rate. */
+@Tag("slow")
 class BusyMachineScenarioTest {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
   private static final int WRITE_BATCH_SIZE = 5_000;

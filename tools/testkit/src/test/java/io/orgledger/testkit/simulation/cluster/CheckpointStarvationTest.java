@@ -17,12 +17,14 @@ import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * One key gets scattered writes on two replicas. With pages of 1 KiB instead of 64 KiB, its 3.8 MB
  * have as many leaves as a key of 240 MB.
  */
+@Tag("slow")
 class CheckpointStarvationTest {
   private static final int SMALL_PAGE_BYTES = 1 << 10;
   private static final int ENTRY_COUNT = 15_000;

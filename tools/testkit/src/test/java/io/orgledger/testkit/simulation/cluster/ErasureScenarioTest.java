@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an erasure the key gets no request, and every object is searched for its content. */
+@Tag("slow")
 class ErasureScenarioTest {
   private static final Duration STATED_TIME = Duration.ofMinutes(2);
 

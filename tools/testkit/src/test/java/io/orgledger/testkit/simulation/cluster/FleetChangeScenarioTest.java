@@ -15,11 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** With the default standby, no write fails while the fleet changes, and promise 5 holds after. */
+@Tag("slow")
 class FleetChangeScenarioTest {
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
   private static final Duration STABLE_WRITE_TIMEOUT = Duration.ofSeconds(1);

@@ -21,9 +21,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A fleet in which two replicas exchange few keys, and many can fail at once. */
+@Tag("slow")
 class LargeFleetScenarioTest {
   private static final int REPLICA_COUNT = 74;
   private static final int CRASH_COUNT = 7;

@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The bugs that random seeds have found, each as a script that does not depend on the seed. */
+@Tag("slow")
 class RegressionScenarioTest {
   @Test
   void countsOneSealWhenSeveralMonitorsSendOne() {

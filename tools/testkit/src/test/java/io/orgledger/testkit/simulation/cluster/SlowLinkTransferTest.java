@@ -29,9 +29,11 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Imports and scans with the concurrency of the tools, on a link that their transfers share. */
+@Tag("slow")
 class SlowLinkTransferTest {
   private static final int KEY_COUNT = 256;
   private static final byte[] VALUE = new byte[10_000];

@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Keys are erased while the takeovers of their sealed log's other keys advance slowly. */
+@Tag("slow")
 class SlowRecoveryErasureTest {
   private static final int WRITE_BATCH_SIZE = 2_000;
   private static final Duration ERASURE_TIMEOUT = Duration.ofSeconds(30);

@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The states of a member, from its start to its exit. */
+@Tag("slow")
 class StandbyScenarioTest {
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT.withDefaultStandby());
 

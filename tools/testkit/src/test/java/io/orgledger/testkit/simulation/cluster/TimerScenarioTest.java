@@ -6,9 +6,11 @@ import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The pace of timers. All times are simulated. */
+@Tag("slow")
 class TimerScenarioTest {
   private static final int HOUR_MILLIS = 3_600_000;
 

@@ -6,9 +6,11 @@ import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Fault;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Small fleets whose cores suffice for their writes, but not also for many key moves. */
+@Tag("slow")
 class SaturatedFleetTest {
   /** Stands for the slowest machines of a large fleet. */
   private static final double CONTENTION = 2.5;

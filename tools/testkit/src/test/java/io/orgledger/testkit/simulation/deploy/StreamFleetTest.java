@@ -6,12 +6,14 @@ import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Eight replicas that share a commit stream. Root commits alone need 190 puts a second, at a p99 of
  * 135 ms.
  */
+@Tag("slow")
 class StreamFleetTest {
   private static final Duration DURATION = Duration.ofSeconds(5);
 
