@@ -5,12 +5,12 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.EngineSettings;
-import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.membership.GossipMembership;
-import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.ObjectNames;
@@ -60,16 +60,15 @@ public final class EngineFactory {
     return interceptor;
   }
 
-  public Membership createMembership(MembershipSettings settings) {
+  public MembershipLifecycle createMembership(MembershipSettings settings) {
     return new GossipMembership(scheduler, network, store, timeSource, metrics, settings);
   }
 
   /**
-   * Returns an engine that runs {@code application}. Each outbox gets one of {@code
-   * handlerExecutors}.
+   * Returns a node that runs {@code application}. Each outbox gets one of {@code handlerExecutors}.
    */
-  public LogEngine createEngine(
-      Membership membership,
+  public ReplicaNode createNode(
+      MembershipLifecycle membership,
       Application application,
       Supplier<Executor> handlerExecutors,
       ExecutionSettings execution,
@@ -86,7 +85,8 @@ public final class EngineFactory {
             memory,
             execution.withFeatureLevel(store::getFeatureLevel));
     var engine =
-        new LogEngine(scheduler, store, timeSource, membership, runner, metrics, settings, memory);
+        new ReplicaNode(
+            scheduler, store, timeSource, membership, runner, metrics, settings, memory);
     runner.setSubmitter(engine::submit);
 
     return engine;

@@ -15,7 +15,7 @@ import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.internal.engine.Engine;
-import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
@@ -58,7 +58,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
 
   final Metrics metrics = new Metrics();
   final Environment.Adapters adapters;
-  final LogEngine engine;
+  final ReplicaNode engine;
   final SubmissionQueue submissions;
   private final PausedImportMonitor pausedImports;
   final StoreReader storeReader;
@@ -110,7 +110,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
               .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos());
       LongSupplier firstRound = adapters.firstRound();
       engine =
-          factory.createEngine(
+          factory.createNode(
               factory.createMembership(membership),
               settings.application(),
               () -> settings.callbackExecutor() == null ? Callbacks.createPool() : callbackExecutor,

@@ -53,7 +53,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Any phase to {@code Inactive}: {@link #leave}, a fatal error, or a fence while draining.
  * </ul>
  */
-public final class GossipMembership implements Membership {
+public final class GossipMembership implements MembershipLifecycle {
   private static final Logger LOGGER = LoggerFactory.getLogger(GossipMembership.class);
 
   private static final Backoff REJOIN_TICKS = new Backoff(2, 32);

@@ -80,7 +80,7 @@ final class LogSealer {
   private final MembershipSettings settings;
   private final Metrics metrics;
   private final RootRegister register;
-  private final Supplier<Membership.Host> host;
+  private final Supplier<MembershipLifecycle.Host> host;
   private final Consumer<Member> onSealed;
   private final Metrics.Counter unreadableCount;
   private final Set<Long> requestedLogIds = new HashSet<>();
@@ -90,7 +90,7 @@ final class LogSealer {
       MemberTable table,
       MembershipSettings settings,
       Metrics metrics,
-      Supplier<Membership.Host> host,
+      Supplier<MembershipLifecycle.Host> host,
       Consumer<Member> onSealed) {
     this.host = host;
     this.storeClient = storeClient;

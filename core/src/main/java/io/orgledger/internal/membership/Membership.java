@@ -1,23 +1,10 @@
 package io.orgledger.internal.membership;
 
-import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.OwnershipMessage;
-import io.orgledger.internal.proto.Reachability;
-import io.orgledger.internal.proto.Root;
-import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.stream.SlotScan;
-import org.jspecify.annotations.Nullable;
 
-/** One replica's view and its messaging with the members. Confined to the protocol thread. */
+/** The view and the messaging that an engine uses. Confined to the protocol thread. */
 public interface Membership {
-  /**
-   * Takes the next generation of the name, seals the predecessor's log, stores the member object,
-   * loads the view, calls {@link Host#openLog}, and then announces the new log.
-   */
-  void start(Host host);
-
   /**
    * Returns the current view. SEALED and RETIRED are facts about the store; the other states may be
    * out of date. A retired member is forgotten after some time.
@@ -29,11 +16,6 @@ public interface Membership {
    * to call for each request.
    */
   boolean isCutOff();
-
-  /**
-   * Returns why the replica is worse off than its peers; null also in an outage that they share.
-   */
-  @Nullable String findFault();
 
   /**
    * Sends {@code message} directly or through a relay. It reaches the process that writes or wrote
@@ -60,66 +42,6 @@ public interface Membership {
   /** Reports a retired root whose runs are deleted; this deletes its member object. */
   void reportRetired(long logId);
 
-  /** Reports that this replica's own log is sealed; it rejoins with a new log unless draining. */
-  void reportFenced();
-
-  /**
-   * Seals this replica's log, which cannot continue, and rejoins with a new one unless draining.
-   */
-  void abandonLog(String cause);
-
   /** Marks this replica as JOINED if it is JOINING, once its keys have arrived. */
   void finishJoin();
-
-  /** Marks this replica as draining, at once in its own view. */
-  void startDrain();
-
-  /** Marks this draining replica as LEAVING, so that requests no longer come to it first. */
-  void finishDrain();
-
-  /** Seals this replica's log, announces that, stops all activity, and runs {@code onLeft}. */
-  void leave(Runnable onLeft);
-
-  /** The replica, as membership sees it. */
-  interface Host {
-    /** Creates the root of the log {@code self}. Calls {@link #reportFenced} if it is sealed. */
-    void openLog(Member self, Runnable onOpen);
-
-    /** The view has the states of the open log's peers, or they have not answered. */
-    void onViewLoaded();
-
-    /**
-     * Advances the root soon, even with no writes. {@code onSaved} runs when a root put that began
-     * after this call is accepted, and never if the log is fenced first.
-     */
-    void commitRoot(Runnable onSaved);
-
-    /** Stops committing and acts as if fenced, because membership is about to seal the log. */
-    void closeLog();
-
-    /** Returns for how long the root put in flight has had no outcome; 0 if none is in flight. */
-    long getCommitStallNanos();
-
-    boolean hasReceivedRequest();
-
-    /** Asks a stream writer to close {@code attachment}, so that its holder commits roots again. */
-    void closeAttachment(AttachmentId attachment);
-
-    /** Fences the attachment that {@code root} names, before that root is sealed (rule 16). */
-    void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback);
-
-    /** Sets the value that later roots publish. */
-    void setReachability(Reachability reachability);
-
-    /** Called as a separate event after the view changes. A sealed own log means fenced. */
-    void onViewChanged(View view);
-
-    void onMessage(long senderLogId, OwnershipMessage message);
-
-    /** Messages sent to {@code logId} before now may be lost; later ones take another path. */
-    void onMessagesLost(long logId);
-
-    /** The replica must stop, for example because a newer process has taken its name. */
-    void onFatalError(String reason);
-  }
 }

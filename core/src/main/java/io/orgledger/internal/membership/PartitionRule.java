@@ -53,7 +53,7 @@ final class PartitionRule {
   private final LocalMember localMember;
   private final MemberTable table;
   private final Overlay overlay;
-  private final Membership.Host host;
+  private final MembershipLifecycle.Host host;
   private final PeerLinks links;
   private final FailureDetector detector;
   private final StallPredictor stalls;
@@ -68,7 +68,7 @@ final class PartitionRule {
       MemberTable table,
       Overlay overlay,
       PeerLinks links,
-      Membership.Host host,
+      MembershipLifecycle.Host host,
       FailureDetector detector,
       StallPredictor stalls) {
     this.clock = clock;

@@ -13,13 +13,13 @@ final class RootHeartbeat {
   private static final int TICKS_PER_COMMIT = 3;
 
   private final TickClock clock;
-  private final Membership.Host host;
+  private final MembershipLifecycle.Host host;
   private boolean commitInFlight;
   private boolean commitRequested;
   private long lastCommitTick = NEVER;
   private long healthyTickCount;
 
-  RootHeartbeat(TickClock clock, Membership.Host host) {
+  RootHeartbeat(TickClock clock, MembershipLifecycle.Host host) {
     this.clock = clock;
     this.host = host;
   }

@@ -61,7 +61,7 @@ final class ModelFleet {
             metrics,
             TimeSource.DEFAULT_MAX_SKEW);
     Engine engine =
-        factory.createEngine(
+        factory.createNode(
             factory.createMembership(MembershipSettings.of(name, name)),
             Application.newBuilder().addAll(Ledger.newApplication()).addCommand(PRELOAD).build(),
             () -> process::execute,

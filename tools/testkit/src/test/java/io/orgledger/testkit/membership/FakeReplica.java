@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.membership.GossipMembership;
-import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.placement.Member;
@@ -30,13 +30,13 @@ import java.util.List;
 import java.util.Set;
 
 /** A replica without keys: it commits empty roots, and retires the sealed logs that hash to it. */
-final class FakeReplica implements Membership.Host {
+final class FakeReplica implements MembershipLifecycle.Host {
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(80);
   private static final long COMMIT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   final String name;
   final SimulatedProcess process;
-  final Membership membership;
+  final MembershipLifecycle membership;
   final Metrics metrics = new Metrics();
   final List<OwnershipMessage> receivedMessages = new ArrayList<>();
   final Set<Long> senderLogIds = new HashSet<>();

@@ -1,6 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.AttachmentId;
@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the engine a view in which a {@link ViewFilter} has altered or hidden members. */
-final class FalsifiedMembership implements Membership {
-  private final Membership delegate;
+final class FalsifiedMembership implements MembershipLifecycle {
+  private final MembershipLifecycle delegate;
   private ViewFilter filter = ViewFilter.NONE;
   private @Nullable Host host;
   private @Nullable Member self;
@@ -23,7 +23,7 @@ final class FalsifiedMembership implements Membership {
   private @Nullable View trueView;
   private View falsifiedView = View.EMPTY;
 
-  FalsifiedMembership(Membership delegate) {
+  FalsifiedMembership(MembershipLifecycle delegate) {
     this.delegate = delegate;
   }
 

@@ -5,7 +5,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.Engine;
-import io.orgledger.internal.engine.LogEngine;
+import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.proto.Request;
@@ -33,7 +33,7 @@ public final class SimulatedReplica {
   private final SimulatedProcess process;
   private final Metrics metrics = new Metrics();
   private final FalsifiedMembership membership;
-  private final LogEngine engine;
+  private final ReplicaNode engine;
   private final MemoryBudget memory;
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
@@ -73,7 +73,7 @@ public final class SimulatedReplica {
             factory.createMembership(
                 settings.createMembershipSettings(name, process.getAddress())));
     engine =
-        factory.createEngine(
+        factory.createNode(
             membership,
             applicationFactory.apply(factory.getInterceptor()),
             () -> process::execute,
@@ -101,7 +101,7 @@ public final class SimulatedReplica {
     return memory;
   }
 
-  public LogEngine getEngine() {
+  public ReplicaNode getEngine() {
     return engine;
   }
 
