@@ -53,6 +53,13 @@ public final class StoreOptions {
       description = "Ask EC2 instance metadata for credentials. Default: false with --endpoint.")
   @Nullable Boolean instanceMetadataEnabled;
 
+  @Option(
+      names = "--allow-direct-minio",
+      description =
+          "Write to a MinIO server off loopback without a proxy. Under overload that can lose saved"
+              + " writes.")
+  boolean directMinioAllowed;
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
@@ -72,7 +79,8 @@ public final class StoreOptions {
   }
 
   private StoreLocation buildLocation() {
-    StoreLocation.Builder builder = StoreLocation.newBuilder();
+    StoreLocation.Builder builder =
+        StoreLocation.newBuilder().setDirectMinioAllowed(directMinioAllowed);
     urls.forEach(builder::addUrl);
     endpoints.forEach(builder::addEndpoint);
     if (clusterId != null) {

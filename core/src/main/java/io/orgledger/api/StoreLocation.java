@@ -40,6 +40,7 @@ public final class StoreLocation {
   private final @Nullable Path trustedCertificates;
   private final boolean pathStyle;
   private final boolean instanceMetadataEnabled;
+  private final boolean directMinioAllowed;
 
   /**
    * One bucket prefix.
@@ -60,6 +61,7 @@ public final class StoreLocation {
     region = builder.region;
     credentialsProvider = builder.credentialsProvider;
     trustedCertificates = builder.trustedCertificates;
+    directMinioAllowed = builder.directMinioAllowed;
     boolean hasEndpoint = !builder.endpoints.isEmpty();
     pathStyle = Objects.requireNonNullElse(builder.pathStyle, hasEndpoint);
     instanceMetadataEnabled =
@@ -111,6 +113,11 @@ public final class StoreLocation {
     return instanceMetadataEnabled;
   }
 
+  /** Returns whether puts may go to a MinIO server off loopback without a proxy. */
+  public boolean isDirectMinioAllowed() {
+    return directMinioAllowed;
+  }
+
   /** Returns whether every endpoint is {@code localhost} or a loopback address. */
   public boolean isLoopback() {
     return shards.stream()
@@ -136,6 +143,7 @@ public final class StoreLocation {
     private @Nullable Path trustedCertificates;
     private @Nullable Boolean pathStyle;
     private @Nullable Boolean instanceMetadataEnabled;
+    private boolean directMinioAllowed;
 
     private Builder() {}
 
@@ -228,6 +236,17 @@ public final class StoreLocation {
      */
     public Builder setInstanceMetadataEnabled(boolean instanceMetadataEnabled) {
       this.instanceMetadataEnabled = instanceMetadataEnabled;
+      return this;
+    }
+
+    /**
+     * Allows puts to a server off loopback that answers with {@code Server: MinIO}, which saves its
+     * proxy. Default: false, since an overloaded MinIO can commit a put over later ones after its
+     * connection has closed, which loses saved writes. Set it for test data, or behind a proxy that
+     * completes such puts but passes that header on. See journal/decisions/store/store-contract.md.
+     */
+    public Builder setDirectMinioAllowed(boolean directMinioAllowed) {
+      this.directMinioAllowed = directMinioAllowed;
       return this;
     }
 

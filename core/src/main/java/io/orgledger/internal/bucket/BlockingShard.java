@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The start-up requests to one shard or to a sharded store, made from the application's thread. A
@@ -37,13 +39,12 @@ import org.jspecify.annotations.Nullable;
  * java.io.UncheckedIOException}.
  */
 public final class BlockingShard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BlockingShard.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(20);
 
   /** Exceeds the store's own timeout, and only expires if the event loop has stopped. */
   private static final long CALLBACK_TIMEOUT_SECONDS = 30;
-
-  private static final int MAX_DELETE_COUNT = 1000;
 
   private final ObjectStore store;
   private final String description;
@@ -85,23 +86,26 @@ public final class BlockingShard {
   }
 
   /**
-   * Proves that the store accepts a put whose condition holds, rejects one whose is false, and
-   * deletes objects.
+   * Proves that the store accepts a put whose condition holds, rejects one whose is false, creates
+   * no versions, and deletes objects.
    */
   void probeConditions() {
     String name =
         ObjectNames.PROBE_PREFIX + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    String absentName = name + "-absent";
+    List<String> names = List.of(name, absentName);
     try {
       String staleEtag = expectAccepted(name, "1", PutCondition.IF_ABSENT);
       expectReadBack(name, staleEtag);
       expectAccepted(name, "2", PutCondition.replacing(staleEtag));
       expectRejected(name, "3", PutCondition.IF_ABSENT);
       expectRejected(name, "4", PutCondition.replacing(staleEtag));
+      warnIfAbsentObjectMatches(absentName, staleEtag);
     } catch (UncheckedIOException e) {
-      store.delete(List.of(name), deleted -> {});
+      store.delete(names, deleted -> {});
       throw e;
     }
-    deleteObjects(List.of(name));
+    deleteObjects(names);
   }
 
   @Override
@@ -112,6 +116,12 @@ public final class BlockingShard {
   private String expectAccepted(String name, String text, PutCondition condition) {
     ByteString body = ByteString.copyFromUtf8(text);
     if (putObject(name, body, condition) instanceof Accepted accepted) {
+      if (accepted.isVersioned()) {
+        throw Futures.newFailure(
+            description
+                + " has versioning enabled, which would keep all erased content: "
+                + ObjectStore.VERSIONING_REMEDY);
+      }
       return accepted.etag();
     }
     // The retry of an attempt that landed without a response is rejected.
@@ -135,6 +145,18 @@ public final class BlockingShard {
   private void expectRejected(String name, String text, PutCondition condition) {
     if (putObject(name, ByteString.copyFromUtf8(text), condition) instanceof Accepted) {
       throw newProbeFailure(condition, "accepted a put whose condition was false");
+    }
+  }
+
+  /** Safety rule 20 relies on this rejection. Without it, only the later sweeps remain. */
+  private void warnIfAbsentObjectMatches(String name, String etag) {
+    if (putObject(name, ByteString.copyFromUtf8("5"), PutCondition.replacing(etag))
+        instanceof Accepted) {
+      LOGGER.warn(
+          "{} accepts If-Match for an absent object: a delayed put can store erased content again"
+              + " until the next sweep, and a head or root that is deleted from outside fences no"
+              + " writer",
+          description);
     }
   }
 
@@ -168,8 +190,9 @@ public final class BlockingShard {
   }
 
   void deleteObjects(List<String> names) {
-    for (int start = 0; start < names.size(); start += MAX_DELETE_COUNT) {
-      List<String> batch = names.subList(start, Math.min(names.size(), start + MAX_DELETE_COUNT));
+    int batchSize = store.getCapabilities().maxDeleteCount();
+    for (int start = 0; start < names.size(); start += batchSize) {
+      List<String> batch = names.subList(start, Math.min(names.size(), start + batchSize));
 
       this.<DeleteResult>retryRequest(
           "delete " + batch.get(0), callback -> store.delete(batch, callback));

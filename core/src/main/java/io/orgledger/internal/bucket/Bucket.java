@@ -3,10 +3,11 @@ package io.orgledger.internal.bucket;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.BlockingShard.StoredRecord;
+import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterRecord;
-import io.orgledger.internal.s3.S3ObjectStore;
+import io.orgledger.internal.s3.S3Dialect;
 import io.orgledger.internal.s3.S3Signer;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
@@ -57,9 +58,9 @@ public final class Bucket {
       FeatureLevel initialLevel) {
     this.location = location;
     signer = new S3Signer(loop.getStoreContext(), location);
-    List<S3ObjectStore> stores = new ArrayList<>();
+    List<HttpObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
-      S3ObjectStore shardStore = new S3ObjectStore(loop, location, shard, signer, metrics);
+      HttpObjectStore shardStore = openShard(loop, shard, metrics);
       stores.add(shardStore);
       shards.add(new BlockingShard(shardStore, shard.toString()));
     }
@@ -130,8 +131,7 @@ public final class Bucket {
 
   /** Returns a client of the first shard that shares only the credentials with this bucket. */
   public ObjectStore openFirstShard(EventLoop otherLoop) {
-    return new S3ObjectStore(
-        otherLoop, location, location.getShards().get(0), signer, new Metrics());
+    return openShard(otherLoop, location.getShards().get(0), new Metrics());
   }
 
   /** Returns the first shard's {@code cluster} object as this instance last read or wrote it. */
@@ -177,15 +177,15 @@ public final class Bucket {
     }
   }
 
-  private static void probeShard(BlockingShard shard, S3ObjectStore store) {
+  private HttpObjectStore openShard(EventLoop loop, StoreLocation.Shard shard, Metrics metrics) {
+    return new HttpObjectStore(
+        loop, new S3Dialect(location, shard, signer), location.getTrustedCertificates(), metrics);
+  }
+
+  private static void probeShard(BlockingShard shard, HttpObjectStore store) {
     var refusal = store.announcePut(ObjectNames.PROBE_PREFIX + "size", REQUIRED_OBJECT_BYTES);
-    // A server that ignores the announcement is not waited for beyond these six round trips.
+    // A server that ignores the announcement is not waited for beyond these seven round trips.
     shard.probeConditions();
-    if (store.isVersioned()) {
-      throw Futures.newFailure(
-          shard
-              + " has versioning enabled, which would keep all erased content: suspend versioning, and add a lifecycle rule that expires noncurrent versions");
-    }
     if (refusal.isDone()) {
       throw Futures.newFailure(
           "%s refuses an object of %d bytes (%s): raise the size limit of the store or its proxy"

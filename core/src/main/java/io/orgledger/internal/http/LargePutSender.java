@@ -19,9 +19,9 @@ import java.util.function.Consumer;
  * 412 and close the connection before it has read the body, which the sender sees as a reset or a
  * proxy's 502, in every attempt. Thread-safe.
  */
-public final class LargePutSender {
+final class LargePutSender {
   /** Socket buffers take a smaller body, so its sender reads the response. */
-  public static final int MIN_BODY_BYTES = 256 << 10;
+  static final int MIN_BODY_BYTES = 256 << 10;
 
   /** Bounds the names of abandoned puts. An evicted name is added again by its next failure. */
   private static final int MAX_NAME_COUNT = 1024;
@@ -29,12 +29,12 @@ public final class LargePutSender {
   private final ObjectStore store;
   private final Set<String> failedNames = new LinkedHashSet<>();
 
-  public LargePutSender(ObjectStore store) {
+  LargePutSender(ObjectStore store) {
     this.store = store;
   }
 
   /** Runs {@code put}, or reports {@link Rejected} if a read shows that its condition is false. */
-  public void sendPut(
+  void sendPut(
       String name,
       PutCondition condition,
       Consumer<Consumer<PutResult>> put,

@@ -1,7 +1,7 @@
 package io.orgledger.internal.s3;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.s3.S3Exchange.Reply;
+import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
@@ -18,19 +18,18 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.utils.Md5Utils;
 
-/** Interprets S3 responses. A parser returns null for a reply that is not a documented outcome. */
+/**
+ * Interprets S3 responses. A parser returns a failure for a reply that is not a documented outcome.
+ */
 final class S3Replies {
   private static final List<FailureKind> KEY_ERROR_ORDER =
       List.of(FailureKind.THROTTLED, FailureKind.TRANSIENT, FailureKind.PERMANENT);
 
   private S3Replies() {}
 
-  static @Nullable GetResult parseGetReply(GetRequest request, Reply reply) {
+  static GetResult parseGetReply(GetRequest request, HttpReply reply) {
     // A server may answer 200 to a range that covers the whole object.
     boolean isWholeObjectExpected =
         request.length() == 0 || (request.offset() == 0 && reply.body().size() <= request.length());
@@ -38,8 +37,9 @@ final class S3Replies {
         reply.status() == 200
             ? isWholeObjectExpected
             : reply.status() == 206 && request.length() > 0;
-    if (hasExpectedBytes && reply.etag() != null) {
-      return new Found(reply.body(), reply.etag());
+    String etag = reply.getStrongEtag();
+    if (hasExpectedBytes && etag != null) {
+      return new Found(reply.body(), etag);
     }
     if (reply.status() == 416 && request.length() > 0) {
       // The range starts past the end. The caller reports the short read; a retry cannot help.
@@ -48,36 +48,29 @@ final class S3Replies {
     if (reply.status() == 304 && request.ifNoneMatch() != null) {
       return new NotModified();
     }
-    return isNoSuchKey(reply) ? new Absent() : null;
+    return isNoSuchKey(reply) ? new Absent() : describeReply(reply);
   }
 
-  /** Returns whether the body fills the requested range, or has its ETag as its MD5 hash. */
-  static boolean isVerifiablyComplete(GetRequest request, Found found) {
-    return (request.length() > 0 && found.body().size() == request.length())
-        || found
-            .etag()
-            .contains(
-                HexFormat.of().formatHex(Md5Utils.computeMD5Hash(found.body().toByteArray())));
-  }
-
-  static @Nullable PutResult parsePutReply(PutCondition condition, Reply reply) {
-    if (reply.status() == 200 && reply.etag() != null) {
-      return new Accepted(
-          reply.etag(), reply.versionId() != null && !reply.versionId().equals("null"));
+  static PutResult parsePutReply(PutCondition condition, HttpReply reply) {
+    String etag = reply.getStrongEtag();
+    if (reply.status() == 200 && etag != null) {
+      // While versioning is suspended, the id is "null".
+      String versionId = reply.headers().get("x-amz-version-id");
+      return new Accepted(etag, versionId != null && !versionId.equals("null"));
     }
     boolean isRejected =
         reply.status() == 412 || (condition.ifMatch() != null && isNoSuchKey(reply));
-    return isRejected ? new Rejected() : null;
+    return isRejected ? new Rejected() : describeReply(reply);
   }
 
-  static @Nullable ListResult parseListReply(String shardPrefix, Reply reply) {
+  static ListResult parseListReply(String shardPrefix, HttpReply reply) {
     S3Xml document = S3Xml.parseDocument(reply.body());
     boolean isComplete = document.getText("IsTruncated").equals("false");
     String token = document.getText("NextContinuationToken");
     if (reply.status() != 200
         || !document.rootName().equals("ListBucketResult")
         || (!isComplete && token.isEmpty())) {
-      return null;
+      return describeReply(reply);
     }
     List<String> names =
         document.getTexts("Key").stream().map(key -> key.substring(shardPrefix.length())).toList();
@@ -85,10 +78,10 @@ final class S3Replies {
   }
 
   /** DeleteObjects reports the failure of a key inside a response with status 200. */
-  static @Nullable DeleteResult parseDeleteReply(Reply reply) {
+  static DeleteResult parseDeleteReply(HttpReply reply) {
     S3Xml document = S3Xml.parseDocument(reply.body());
     if (reply.status() != 200 || !document.rootName().equals("DeleteResult")) {
-      return null;
+      return describeReply(reply);
     }
     // While any key may succeed in a retry, the batch is retried.
     return document.getTexts("Code").stream()
@@ -121,12 +114,12 @@ final class S3Replies {
   /**
    * A missing bucket, or a proxy, also answers 404, and neither shows that the object is absent.
    */
-  private static boolean isNoSuchKey(Reply reply) {
+  private static boolean isNoSuchKey(HttpReply reply) {
     return reply.status() == 404
         && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
   }
 
-  static Failed describeReply(Reply reply) {
+  private static Failed describeReply(HttpReply reply) {
     S3Xml error = S3Xml.parseDocument(reply.body());
     String reason =
         "status " + reply.status() + " " + error.getText("Code") + " " + error.getText("Message");

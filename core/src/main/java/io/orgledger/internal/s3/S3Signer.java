@@ -73,7 +73,8 @@ public final class S3Signer {
   }
 
   /** Over plain HTTP the signature covers the payload; over TLS the SDK's signer omits its hash. */
-  SdkHttpRequest signRequest(SdkHttpRequest request, @Nullable ContentStreamProvider payload) {
+  private SdkHttpRequest signRequest(
+      SdkHttpRequest request, @Nullable ContentStreamProvider payload) {
     return signer
         .sign(
             builder ->

@@ -14,6 +14,7 @@ import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.http.RequestLimiter;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.store.ObjectNames;
@@ -721,9 +722,7 @@ class S3ResponseTest {
   void putsBucketInPathIfEndpointIsIpAddress() {
     for (String endpoint : List.of("http://127.0.0.1:9000", "http://[::1]:9000")) {
       StoreLocation.Shard shard = newLocation(endpoint).build().getShards().get(0);
-      assertThat(
-              S3ObjectStore.createBucketRequest(shard, "us-east-1", /* pathStyle= */ false)
-                  .getUri())
+      assertThat(S3Dialect.createBucketRequest(shard, "us-east-1", /* pathStyle= */ false).getUri())
           .hasToString(endpoint + "/ledger");
     }
   }
@@ -873,8 +872,7 @@ class S3ResponseTest {
   }
 
   private static String getBucketUri(String url, String region) {
-    return S3ObjectStore.createBucketRequest(
-            StoreLocation.of(url).getShards().get(0), region, false)
+    return S3Dialect.createBucketRequest(StoreLocation.of(url).getShards().get(0), region, false)
         .getUri()
         .toString();
   }
@@ -913,7 +911,11 @@ class S3ResponseTest {
   private ObjectStore createStore(StoreLocation.Builder builder) {
     StoreLocation location = builder.build();
     S3Signer signer = new S3Signer(loop.getStoreContext(), location);
-    return new S3ObjectStore(loop, location, location.getShards().get(0), signer, metrics);
+    return new HttpObjectStore(
+        loop,
+        new S3Dialect(location, location.getShards().get(0), signer),
+        location.getTrustedCertificates(),
+        metrics);
   }
 
   private static GetResult getObject(ObjectStore store) throws Exception {

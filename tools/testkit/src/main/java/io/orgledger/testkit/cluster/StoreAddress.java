@@ -31,6 +31,9 @@ public record StoreAddress(
     if (location.isPathStyle() != isPathStyleByDefault) {
       flags.addAll(List.of("--path-style", Boolean.toString(location.isPathStyle())));
     }
+    if (location.isDirectMinioAllowed()) {
+      flags.add("--allow-direct-minio");
+    }
     return flags;
   }
 

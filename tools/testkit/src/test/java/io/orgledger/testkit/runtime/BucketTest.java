@@ -189,9 +189,30 @@ class BucketTest {
     try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> etag)) {
       proxy.setVersionId("3HL4kqtJlcpXroDTDmJ");
       assertThatThrownBy(() -> openThroughProxy(proxy))
-          .hasMessageContaining("has versioning enabled");
+          .hasMessageContainingAll("has versioning enabled", "ExpiredObjectDeleteMarker");
       proxy.setVersionId("null");
       assertThatCode(() -> openThroughProxy(proxy)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void refusesToWriteToMinioOffLoopbackWithoutOverride() {
+    try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> etag)) {
+      proxy.setServerName("MinIO");
+      String clusterId = openThroughProxy(proxy).getClusterId();
+      // This name of 127.0.0.1 does not count as loopback.
+      URI remoteEndpoint = URI.create("http://[::ffff:127.0.0.1]:" + proxy.getEndpoint().getPort());
+      StoreLocation remote = newLocationAt(remoteEndpoint, "a").build();
+      StoreLocation allowed =
+          newLocationAt(remoteEndpoint, "a").setDirectMinioAllowed(true).build();
+
+      assertThatThrownBy(() -> Bucket.open(loop, remote, new Metrics()))
+          .hasMessageContainingAll("the server is MinIO", "--allow-direct-minio");
+      assertThat(Bucket.openReadOnly(loop, remote, new Metrics()).getClusterId())
+          .isEqualTo(clusterId);
+      assertThat(Bucket.open(loop, allowed, new Metrics()).getClusterId()).isEqualTo(clusterId);
+      proxy.setServerName("nginx");
+      assertThat(Bucket.open(loop, remote, new Metrics()).getClusterId()).isEqualTo(clusterId);
     }
   }
 

@@ -24,6 +24,7 @@ final class StoreProxy implements AutoCloseable {
   private final AtomicInteger transientFailureCount = new AtomicInteger();
   private volatile long maxBodyBytes;
   private volatile @Nullable String versionId;
+  private volatile @Nullable String serverName;
   private volatile boolean forbidsDeletes;
 
   StoreProxy(URI target, long maxBodyBytes, UnaryOperator<String> etagMapper) {
@@ -50,6 +51,10 @@ final class StoreProxy implements AutoCloseable {
 
   void setVersionId(String versionId) {
     this.versionId = versionId;
+  }
+
+  void setServerName(String serverName) {
+    this.serverName = serverName;
   }
 
   void forbidDeletes() {
@@ -100,6 +105,9 @@ final class StoreProxy implements AutoCloseable {
     }
     if (versionId != null) {
       response.putHeader("x-amz-version-id", versionId);
+    }
+    if (serverName != null) {
+      response.putHeader(HttpHeaders.SERVER, serverName);
     }
     response.end(body);
   }

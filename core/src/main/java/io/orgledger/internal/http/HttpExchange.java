@@ -1,4 +1,4 @@
-package io.orgledger.internal.s3;
+package io.orgledger.internal.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,9 +9,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.orgledger.internal.http.HostAddresses;
-import io.orgledger.internal.http.InterimResponseFilter;
-import io.orgledger.internal.http.RequestLimiter;
 import io.orgledger.internal.loop.Channels;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -37,7 +34,7 @@ import software.amazon.awssdk.http.SdkHttpRequest;
  * body advances, since a retry would repeat the transfer on the same link. A download that outlasts
  * its first deadline is hedged once, since only its connection may be slow. Store thread only.
  */
-final class S3Exchange {
+final class HttpExchange {
   /** A body extends the deadline by its transfer time at 2 MB/s, a fortieth of S3's usual rate. */
   private static final long MIN_BYTES_PER_MILLISECOND = 2_000;
 
@@ -54,10 +51,11 @@ final class S3Exchange {
 
   private final ContextInternal context;
   private final HttpClient client;
+  private final StoreDialect dialect;
   private final HostAddresses addresses;
   private final RequestLimiter limiter;
   private final boolean isUrgent;
-  private final Promise<Reply> promise = Promise.promise();
+  private final Promise<HttpReply> promise = Promise.promise();
   private HostAddresses.@Nullable Attempt attempt;
   private @Nullable HttpClientRequest request;
   private @Nullable ScheduledFuture<?> timer;
@@ -70,25 +68,16 @@ final class S3Exchange {
   /** Null unless this is a GET that may still be hedged. */
   private @Nullable Runnable hedgeSender;
 
-  /**
-   * An HTTP response. Unless {@code framed}, its body ended with the connection, possibly early.
-   */
-  record Reply(
-      int status,
-      @Nullable String etag,
-      @Nullable String date,
-      @Nullable String versionId,
-      boolean framed,
-      ByteString body) {}
-
-  S3Exchange(
+  HttpExchange(
       ContextInternal context,
       HttpClient client,
+      StoreDialect dialect,
       HostAddresses addresses,
       RequestLimiter limiter,
       boolean isUrgent) {
     this.context = context;
     this.client = client;
+    this.dialect = dialect;
     this.addresses = addresses;
     this.limiter = limiter;
     this.isUrgent = isUrgent;
@@ -106,7 +95,7 @@ final class S3Exchange {
    * Sends the request; one with an {@code Expect} header ends after its headers. Once the result is
    * complete, the caller must call {@link #finishAttempt}.
    */
-  Future<Reply> sendRequest(
+  Future<HttpReply> sendRequest(
       SdkHttpRequest signed, Object requestKey, ByteString body, long baseTimeoutMillis) {
     String query = signed.encodedQueryParameters().map(text -> "?" + text).orElse("");
     RequestOptions options =
@@ -150,7 +139,7 @@ final class S3Exchange {
   /** Repeats the GET, and then releases the hedge permit. A failure of the hedge is ignored. */
   private void sendHedge(SdkHttpRequest signed, Object requestKey, long baseTimeoutMillis) {
     hedgeSender = null;
-    S3Exchange hedge = new S3Exchange(context, client, addresses, limiter, isUrgent);
+    HttpExchange hedge = new HttpExchange(context, client, dialect, addresses, limiter, isUrgent);
     hedge.isHedge = true;
     hedge
         .sendRequest(signed, requestKey, ByteString.EMPTY, baseTimeoutMillis)
@@ -208,7 +197,8 @@ final class S3Exchange {
           .pipeline()
           .remove(InterimResponseFilter.class);
       opened.continueHandler(
-          unused -> promise.tryComplete(new Reply(100, null, null, null, true, ByteString.EMPTY)));
+          unused ->
+              promise.tryComplete(new HttpReply(100, HttpHeaders.headers(), ByteString.EMPTY)));
       promise.future().onComplete(unused -> abortConnection());
       opened.writeHead();
     } else {
@@ -239,10 +229,8 @@ final class S3Exchange {
     if (length >= MIN_BYTES_PER_MILLISECOND) {
       setDeadline(baseTimeoutMillis, length);
     }
-    if (response.statusCode() == 412 && "MinIO".equals(response.getHeader(HttpHeaders.SERVER))) {
-      // MinIO closes the connection after a rejected put without announcing it, which would fail
-      // the next request. A graceful shutdown removes the connection from the pool now.
-      // Other stores keep it, since every hedged put has a rejected attempt.
+    if (dialect.closesConnection(response.statusCode(), response.headers())) {
+      // A graceful shutdown removes the connection from the pool before it fails another request.
       response.request().connection().shutdown();
     }
     ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
@@ -267,22 +255,10 @@ final class S3Exchange {
         .endHandler(
             unused ->
                 promise.tryComplete(
-                    new Reply(
+                    new HttpReply(
                         response.statusCode(),
-                        getStrongEtag(response),
-                        response.getHeader(HttpHeaders.DATE),
-                        response.getHeader("x-amz-version-id"),
-                        lengthHeader != null
-                            || response
-                                .headers()
-                                .contains(HttpHeaders.TRANSFER_ENCODING, HttpHeaders.CHUNKED, true),
+                        response.headers(),
                         UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex()))));
-  }
-
-  /** A compressing proxy marks ETags as weak, and a weak one never satisfies {@code If-Match}. */
-  private static @Nullable String getStrongEtag(HttpClientResponse response) {
-    String etag = response.getHeader(HttpHeaders.ETAG);
-    return etag != null && etag.startsWith("W/") ? etag.substring(2) : etag;
   }
 
   private void setDeadline(long baseTimeoutMillis, long bodyBytes) {

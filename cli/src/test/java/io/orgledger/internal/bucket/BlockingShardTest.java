@@ -1,0 +1,45 @@
+package io.orgledger.internal.bucket;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.ForwardingObjectStore;
+import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockingShardTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void warnsOnlyIfStoreAcceptsIfMatchForAbsentObject(boolean ignoresCondition) {
+    NavigableMap<String, Found> objects = new TreeMap<>();
+    var store =
+        new ForwardingObjectStore(new InMemoryObjectStore(objects, Runnable::run, 1)) {
+          @Override
+          public void put(
+              String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+            boolean isIgnored = ignoresCondition && !objects.containsKey(name);
+            delegate.put(name, body, isIgnored ? PutCondition.NONE : condition, callback);
+          }
+        };
+    PrintStream standardError = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      new BlockingShard(store, "s3://ledger/").probeConditions();
+    } finally {
+      System.setErr(standardError);
+    }
+
+    assertThat(log.toString(UTF_8).contains("s3://ledger/ accepts If-Match for an absent object"))
+        .isEqualTo(ignoresCondition);
+    assertThat(objects).isEmpty();
+  }
+}

@@ -1,0 +1,51 @@
+package io.orgledger.internal.http;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.StoreCapabilities;
+import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpRequest;
+
+/**
+ * The HTTP API of one shard: its requests, their signatures, and the meaning of its responses.
+ * {@link HttpObjectStore} has everything else, and builds, signs and parses on its store thread.
+ * Names are relative to the shard's prefix. {@code toString} names the shard in log lines.
+ */
+public interface StoreDialect {
+  /**
+   * An unsigned request. {@code parser} returns a {@code Failed} for every reply that is not
+   * exactly a documented outcome.
+   */
+  record Call<T>(SdkHttpRequest request, ByteString body, Function<HttpReply, T> parser) {}
+
+  StoreCapabilities getCapabilities();
+
+  /** Returns the host of all requests. */
+  String getHost();
+
+  boolean usesTls();
+
+  Call<GetResult> buildGet(GetRequest request);
+
+  Call<PutResult> buildPut(String name, ByteString body, PutCondition condition);
+
+  Call<ListResult> buildList(String prefix, @Nullable String continuationToken);
+
+  /** {@code names} has from 1 to {@link StoreCapabilities#maxDeleteCount} elements. */
+  Call<DeleteResult> buildDelete(List<String> names);
+
+  /** Must not block. Unless {@code isUrgent}, the request may wait behind others. */
+  Future<SdkHttpRequest> signRequest(SdkHttpRequest request, ByteString body, boolean isUrgent);
+
+  /** Returns whether the server closes the connection after this response without announcing it. */
+  boolean closesConnection(int status, MultiMap headers);
+}

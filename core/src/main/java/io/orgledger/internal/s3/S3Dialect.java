@@ -1,0 +1,181 @@
+package io.orgledger.internal.s3;
+
+import com.google.protobuf.ByteString;
+import io.netty.util.NetUtil;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreLocation.Shard;
+import io.orgledger.internal.base.HttpOrigin;
+import io.orgledger.internal.http.StoreDialect;
+import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.ListResult;
+import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.StoreCapabilities;
+import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.regions.PartitionMetadata;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/** The API of Amazon S3's general purpose buckets, and of compatible servers. */
+public final class S3Dialect implements StoreDialect {
+  private static final Failed DIRECT_MINIO =
+      new Failed(
+          FailureKind.PERMANENT,
+          "the server is MinIO, which can commit a put over later ones after its connection has"
+              + " closed, and so lose saved writes: put it behind a proxy that completes such puts"
+              + " and replaces the Server header, or accept that risk with --allow-direct-minio or"
+              + " StoreLocation.Builder.setDirectMinioAllowed");
+
+  private final Shard shard;
+  private final S3Signer signer;
+  private final SdkHttpRequest bucketRequest;
+  private final String objectPathPrefix;
+  private final boolean refusesMinio;
+
+  public S3Dialect(StoreLocation location, Shard shard, S3Signer signer) {
+    this.shard = shard;
+    this.signer = signer;
+    bucketRequest = createBucketRequest(shard, signer.getRegion(), location.isPathStyle());
+    String bucketPath = bucketRequest.encodedPath();
+    objectPathPrefix =
+        (bucketPath.endsWith("/") ? bucketPath : bucketPath + "/")
+            + SdkHttpUtils.urlEncodeIgnoreSlashes(shard.prefix());
+    refusesMinio = !location.isLoopback() && !location.isDirectMinioAllowed();
+  }
+
+  /** Returns a request for the bucket itself, from which all other requests are derived. */
+  static SdkHttpRequest createBucketRequest(Shard shard, String region, boolean pathStyle) {
+    URI endpoint = shard.endpoint();
+    if (endpoint == null) {
+      String domain = PartitionMetadata.of(Region.of(region)).dnsSuffix();
+      endpoint = URI.create("https://s3." + region + "." + domain);
+    }
+    HttpOrigin server = HttpOrigin.parseUrl(endpoint.toString());
+    boolean isIpAddress =
+        NetUtil.isValidIpV4Address(server.host()) || NetUtil.isValidIpV6Address(server.host());
+    // A wildcard certificate does not match a bucket name that contains a dot.
+    boolean bucketInPath = pathStyle || isIpAddress || shard.bucket().contains(".");
+    return SdkHttpRequest.builder()
+        .method(SdkHttpMethod.GET)
+        .protocol(endpoint.getScheme())
+        .host(bucketInPath ? server.host() : shard.bucket() + "." + server.host())
+        .port(server.port())
+        .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
+        .build();
+  }
+
+  @Override
+  public StoreCapabilities getCapabilities() {
+    return StoreCapabilities.S3;
+  }
+
+  @Override
+  public String getHost() {
+    return bucketRequest.host();
+  }
+
+  @Override
+  public boolean usesTls() {
+    return bucketRequest.protocol().equals("https");
+  }
+
+  @Override
+  public Call<GetResult> buildGet(GetRequest request) {
+    SdkHttpRequest.Builder builder = newObjectRequest(request.name());
+    if (request.length() > 0) {
+      long lastOffset = request.offset() + request.length() - 1;
+      builder.putHeader("Range", "bytes=" + request.offset() + "-" + lastOffset);
+    }
+    if (request.ifNoneMatch() != null) {
+      builder.putHeader("If-None-Match", request.ifNoneMatch());
+    }
+    return new Call<>(
+        builder.build(), ByteString.EMPTY, reply -> S3Replies.parseGetReply(request, reply));
+  }
+
+  /** The start-up probe is a writer's first put, so a refused server gets no other. */
+  @Override
+  public Call<PutResult> buildPut(String name, ByteString body, PutCondition condition) {
+    SdkHttpRequest.Builder builder = newObjectRequest(name).method(SdkHttpMethod.PUT);
+    if (condition.ifMatch() != null) {
+      builder.putHeader("If-Match", condition.ifMatch());
+    } else if (condition.ifAbsent()) {
+      builder.putHeader("If-None-Match", "*");
+    }
+    return new Call<>(
+        builder.build(),
+        body,
+        reply ->
+            refusesMinio && isMinio(reply.headers())
+                ? DIRECT_MINIO
+                : S3Replies.parsePutReply(condition, reply));
+  }
+
+  @Override
+  public Call<ListResult> buildList(String prefix, @Nullable String continuationToken) {
+    SdkHttpRequest.Builder builder =
+        bucketRequest.toBuilder()
+            .putRawQueryParameter("list-type", "2")
+            .putRawQueryParameter("prefix", shard.prefix() + prefix);
+    if (continuationToken != null) {
+      builder.putRawQueryParameter("continuation-token", continuationToken);
+    }
+    return new Call<>(
+        builder.build(),
+        ByteString.EMPTY,
+        reply -> S3Replies.parseListReply(shard.prefix(), reply));
+  }
+
+  @Override
+  public Call<DeleteResult> buildDelete(List<String> names) {
+    ByteString body =
+        S3Xml.encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
+    return new Call<>(
+        bucketRequest.toBuilder()
+            .method(SdkHttpMethod.POST)
+            .putRawQueryParameter("delete", "")
+            .putHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray()))
+            .build(),
+        body,
+        S3Replies::parseDeleteReply);
+  }
+
+  @Override
+  public Future<SdkHttpRequest> signRequest(
+      SdkHttpRequest request, ByteString body, boolean isUrgent) {
+    return signer.signRequestAsync(request, body, isUrgent);
+  }
+
+  /** Other servers keep the connection, which matters since each hedged put has a rejection. */
+  @Override
+  public boolean closesConnection(int status, MultiMap headers) {
+    return status == 412 && isMinio(headers);
+  }
+
+  @Override
+  public String toString() {
+    return shard.toString();
+  }
+
+  private static boolean isMinio(MultiMap headers) {
+    String server = headers.get(HttpHeaders.SERVER);
+    return server != null && server.startsWith("MinIO");
+  }
+
+  private SdkHttpRequest.Builder newObjectRequest(String name) {
+    return bucketRequest.toBuilder()
+        .encodedPath(objectPathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(name));
+  }
+}
