@@ -10,8 +10,10 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.TransferProbe;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -69,7 +71,8 @@ public final class BucketChecker {
   }
 
   public void start(Runnable onDone) {
-    logs.checkAll(getListingCount(), () -> checkMembers(() -> checkKeys(onDone)));
+    logs.checkAll(
+        getListingCount(), () -> checkMembers(() -> checkProbes(() -> checkKeys(onDone))));
   }
 
   public Totals getTotals() {
@@ -109,6 +112,25 @@ public final class BucketChecker {
                 ObjectFormat.MEMBER,
                 MemberRecord.parser(),
                 checkGenerations));
+  }
+
+  /** Health probes reuse their one-byte objects, but a probe that stops can leave a large body. */
+  private void checkProbes(Runnable onDone) {
+    run.store.listAll(
+        ObjectNames.PROBE_PREFIX,
+        names -> run.runAll(names, parallelism, this::checkProbe, onDone));
+  }
+
+  private void checkProbe(String name, Runnable onDone) {
+    run.getObject(
+        name,
+        found ->
+            run.collectObjects(
+                found != null && found.body().size() >= TransferProbe.BODY_BYTES
+                    ? List.of(name)
+                    : List.of(),
+                "left by a health probe",
+                onDone));
   }
 
   private void checkFrames(String prefix, ObjectFormat format, Parser<?> parser, Runnable onDone) {

@@ -1,7 +1,11 @@
 package io.orgledger.internal.fsck;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -10,6 +14,7 @@ import io.orgledger.internal.stream.SegmentCollector;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +79,24 @@ final class CheckRun {
               deletedCount += deleted.size();
               onDone.run();
             });
+  }
+
+  /**
+   * Collects the probe objects among {@code names}, and passes the other names to {@code callback}.
+   */
+  private void collectProbes(List<String> names, Consumer<List<String>> callback) {
+    Map<Boolean, List<String>> namesByIsProbe =
+        names.stream()
+            .collect(partitioningBy(name -> ObjectKind.fromName(name) == ObjectKind.PROBE));
+    collectObjects(
+        requireNonNull(namesByIsProbe.get(true)),
+        "left by a health probe",
+        () -> callback.accept(requireNonNull(namesByIsProbe.get(false))));
+  }
+
+  /** Like {@link StoreClient#listAll}, but collects probe objects in place of listing them. */
+  void listObjects(String prefix, Consumer<List<String>> callback) {
+    store.listAll(prefix, names -> collectProbes(names, callback));
   }
 
   /** Reads a whole object, which is null if absent. */

@@ -83,10 +83,10 @@ final class KeyChecker {
   }
 
   private void listPartition(String digits, BiConsumer<List<String>, List<String>> callback) {
-    run.store.listAll(
+    run.listObjects(
         ObjectNames.PAGE_PREFIX + digits,
         pageNames ->
-            run.store.listAll(
+            run.listObjects(
                 ObjectNames.HEAD_PREFIX + digits,
                 headNames -> callback.accept(headNames, pageNames)));
   }

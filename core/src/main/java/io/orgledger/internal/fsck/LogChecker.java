@@ -46,7 +46,7 @@ final class LogChecker {
   }
 
   void checkAll(int parallelism, Runnable onDone) {
-    run.store.listAll(
+    run.listObjects(
         ObjectNames.LOG_PREFIX,
         names ->
             run.runAll(

@@ -14,7 +14,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>Access policies and proxies treat prefixes differently, so a probe can also extend the name of
  * a failing object. That put has an {@code If-Match} that no object satisfies. MinIO accepts it for
- * an absent object, so a probe that stores or finds the object deletes it.
+ * an absent object, so a probe that stores or finds the object deletes it. {@code fsck --collect}
+ * deletes those that remain after a lost response.
  */
 public final class ShardProbe extends StoreProbe {
   /** Spreads a fleet's probes, since a store limits the overwrites of one object. */

@@ -3,8 +3,10 @@ package io.orgledger.internal.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.base.ManualScheduler;
+import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.store.ObjectStore.Found;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -33,16 +35,28 @@ class ShardProbeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "objects after lost responses")
-  void leavesNoObjectIfResponsesAreLost() {
+  void leavesNoObjectAfterFsckIfResponsesAreLost() {
     sendProbe(callback -> {});
+    assertThat(List.copyOf(objects.keySet())).containsExactly("heads/0a1b2c3d-a2V5.probe");
+    NavigableMap<String, Found> bucket = new TreeMap<>(objects);
+    var scheduler = new ManualScheduler();
 
-    assertThat(List.copyOf(objects.keySet())).as("objects after lost responses").isEmpty();
+    new BucketChecker(
+            scheduler,
+            new InMemoryObjectStore(bucket, scheduler::execute, 1000),
+            1,
+            64 << 20,
+            /* collects= */ true,
+            finding -> {})
+        .start(() -> {});
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(bucket).as("objects after lost responses").isEmpty();
   }
 
   private ShardProbe sendProbe(Executor callbackExecutor) {
     var store = new InMemoryObjectStore(objects, callbackExecutor, 1);
-    var probe = new ShardProbe(store, 0, "heads/key", new SplittableRandom(1), () -> {});
+    var probe = new ShardProbe(store, 0, "heads/0a1b2c3d-a2V5", new SplittableRandom(1), () -> {});
     probe.sendAttempt();
     return probe;
   }

@@ -85,6 +85,23 @@ class BucketCheckerTest {
   }
 
   @Test
+  void collectsObjectsThatProbesHaveLeft() {
+    ByteString oneByte = ByteString.copyFromUtf8("0");
+    bucket.putObject("probes/00000001", oneByte);
+    Map<String, Found> original = Map.copyOf(bucket.objects);
+    for (String part : List.of(HEAD, ObjectNames.getPagePrefix(KEY), "/root", "/run-")) {
+      bucket.putObject(listNames(part).get(0) + ".probe", oneByte);
+    }
+    bucket.putObject("probes/00000002", ByteString.copyFrom(new byte[10_000]));
+
+    assertThat(bucket.runFsck(true))
+        .hasSize(5)
+        .allMatch(finding -> finding.kind() == Kind.COLLECTABLE);
+
+    assertThat(bucket.objects).isEqualTo(original);
+  }
+
+  @Test
   void reportsEachMissingOrCorruptPage() {
     for (String name : listNames(ObjectNames.getPagePrefix(KEY))) {
       Found original = bucket.objects.get(name);
