@@ -1,8 +1,5 @@
 package io.orgledger.internal.store;
 
-import static io.orgledger.internal.store.HeadReadLimiter.CONGESTED_GROWTH;
-import static io.orgledger.internal.store.HeadReadLimiter.MAX_ADDED_LATENCY_NANOS;
-
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
 import java.util.ArrayDeque;
@@ -12,17 +9,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Queues the page transfers of a reader or writer, so that a slow link carries few enough at once
- * to end before their timeouts. Only slow successes lower a shard's limit, since objects that get
- * no response say nothing about the link. Confined to one event loop.
+ * Queues the page transfers and head reads of a store reader or writer under one {@link
+ * LatencyLimit} for each shard, so that a slow link carries few enough at once to end before their
+ * timeouts. Confined to one event loop.
  */
 public final class PacedStore extends ForwardingObjectStore {
-  private static final int MIN_LIMIT = 4;
-
-  /** Doubles in each round trip until the first decrease. */
-  private static final int INITIAL_LIMIT = 16;
-
-  private static final int MAX_LIMIT = 512;
+  /** Heads are small, so this many may be read for each page that the limit allows. */
+  private static final int HEADS_PER_PAGE = 16;
 
   private final Scheduler scheduler;
   private final List<Shard> shards;
@@ -32,105 +25,108 @@ public final class PacedStore extends ForwardingObjectStore {
   public PacedStore(ObjectStore delegate, Scheduler scheduler) {
     super(delegate);
     this.scheduler = scheduler;
-    shards = Stream.generate(Shard::new).limit(delegate.getShardCount()).toList();
+    shards = Stream.generate(this::createShard).limit(delegate.getShardCount()).toList();
   }
 
+  /** Returns whether a page has been transferred since {@code sinceNanos}. */
   public boolean hasTransferredSince(long sinceNanos) {
-    return shards.stream().anyMatch(shard -> shard.hasTransferredSince(sinceNanos));
+    return shards.stream().anyMatch(shard -> shard.pages.hasTransferredSince(sinceNanos));
   }
 
   /**
-   * Returns the longest recent wait in the queues of the shards that have transferred a page since
-   * {@code sinceNanos}.
+   * Returns the longest recent wait of a page in the shards that have transferred one since {@code
+   * sinceNanos}.
    */
   public long getQueueDelayNanos(long sinceNanos) {
     return shards.stream()
-        .filter(shard -> shard.hasTransferredSince(sinceNanos))
-        .mapToLong(shard -> shard.queueDelayNanos)
+        .map(Shard::pages)
+        .filter(pages -> pages.hasTransferredSince(sinceNanos))
+        .mapToLong(pages -> pages.queueDelayNanos)
         .max()
         .orElse(0);
   }
 
   @Override
   public void get(GetRequest request, Consumer<GetResult> callback) {
-    if (isPageName(request.name())) {
-      enqueueRequest(request.name(), 0, done -> delegate.get(request, done), callback);
-    } else if (ObjectNames.isHeadName(request.name())) {
-      shards.get(getShardIndex(request.name())).heads.readHead(request, callback);
-    } else {
-      delegate.get(request, callback);
+    Shard shard = shards.get(getShardIndex(request.name()));
+    Consumer<Consumer<GetResult>> sender = done -> delegate.get(request, done);
+    switch (ObjectKind.fromName(request.name())) {
+      case PAGE -> shard.pages.addRequest(0, sender, callback);
+      case HEAD -> shard.heads.addRequest(0, sender, callback);
+      default -> sender.accept(callback);
     }
   }
 
   @Override
   public void put(
       String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
-    if (isPageName(name) && !Uploader.isPlaceholder(body)) {
-      enqueueRequest(
-          name, body.size(), done -> delegate.put(name, body, condition, done), callback);
+    Consumer<Consumer<PutResult>> sender = done -> delegate.put(name, body, condition, done);
+    if (ObjectKind.fromName(name) == ObjectKind.PAGE && !Uploader.isPlaceholder(body)) {
+      shards.get(getShardIndex(name)).pages.addRequest(body.size(), sender, callback);
     } else {
-      delegate.put(name, body, condition, callback);
+      sender.accept(callback);
     }
   }
 
-  private static boolean isPageName(String name) {
-    return ObjectNames.parsePageRound(name).isPresent();
+  private Shard createShard() {
+    LatencyLimit limit = new LatencyLimit();
+    return new Shard(new RequestQueue(limit, HEADS_PER_PAGE), new RequestQueue(limit, 1));
   }
 
-  private <T> void enqueueRequest(
-      String name, int sentBytes, Consumer<Consumer<T>> request, Consumer<T> callback) {
-    Shard shard = shards.get(getShardIndex(name));
-    shard.queue.add(
-        new QueuedRequest(
-            scheduler.getNanos(), () -> shard.sendRequest(sentBytes, request, callback)));
-    shard.dispatchRequests();
-  }
+  /** Each queue may use the whole limit, so that no head waits for unanswered pages. */
+  private record Shard(RequestQueue heads, RequestQueue pages) {}
 
-  private final class Shard {
-    final Queue<QueuedRequest> queue = new ArrayDeque<>();
-    final HeadReadLimiter heads = new HeadReadLimiter(delegate, scheduler);
-    double limit = INITIAL_LIMIT;
-    int activeCount;
-    int decreaseCount;
-    long baseLatencyNanos = Long.MAX_VALUE;
-    long lastSuccessNanos;
-    long sentCount;
+  private final class RequestQueue {
+    private final Queue<QueuedRequest> waiting = new ArrayDeque<>();
+    private final LatencyLimit limit;
+    private final double cost;
+    private int activeCount;
+    private boolean hasTransferred;
+    private long lastSuccessNanos;
 
-    /** The sequence number of the latest fast transfer, by the bit length of its size. */
-    final long[] fastSequences = new long[Integer.SIZE];
+    /** The longest wait since this queue was last idle. */
+    private long queueDelayNanos;
 
-    /** The longest wait since this shard was last idle. */
-    long queueDelayNanos;
+    RequestQueue(LatencyLimit limit, int requestsPerPage) {
+      this.limit = limit;
+      cost = 1.0 / requestsPerPage;
+    }
 
     boolean hasTransferredSince(long sinceNanos) {
-      return baseLatencyNanos != Long.MAX_VALUE && lastSuccessNanos - sinceNanos > 0;
+      return hasTransferred && lastSuccessNanos - sinceNanos > 0;
     }
 
-    void dispatchRequests() {
-      while (activeCount < limit && !queue.isEmpty()) {
-        QueuedRequest next = queue.remove();
+    <T> void addRequest(int sentBytes, Consumer<Consumer<T>> sender, Consumer<T> callback) {
+      waiting.add(
+          new QueuedRequest(scheduler.getNanos(), () -> sendRequest(sentBytes, sender, callback)));
+      dispatchRequests();
+    }
+
+    private void dispatchRequests() {
+      while (activeCount * cost < limit.getLimit() && !waiting.isEmpty()) {
+        QueuedRequest next = waiting.remove();
         queueDelayNanos = Math.max(queueDelayNanos, scheduler.getNanos() - next.enqueueNanos);
         next.sender.run();
       }
     }
 
-    <T> void sendRequest(int sentBytes, Consumer<Consumer<T>> request, Consumer<T> callback) {
+    private <T> void sendRequest(
+        int sentBytes, Consumer<Consumer<T>> sender, Consumer<T> callback) {
       long startNanos = scheduler.getNanos();
-      int startDecreaseCount = decreaseCount;
-      long sequence = ++sentCount;
+      long sequence = limit.startTransfer();
       activeCount++;
-      request.accept(
+      sender.accept(
           result -> {
             activeCount--;
-            if (!(result instanceof Failed)) {
+            double growth = waiting.isEmpty() ? 0 : cost;
+            if (result instanceof Failed) {
+              limit.recordFailure(growth);
+            } else {
+              hasTransferred = true;
               lastSuccessNanos = scheduler.getNanos();
-              if (startDecreaseCount == decreaseCount) {
-                int sizeBytes = result instanceof Found found ? found.body().size() : sentBytes;
-                updateLimit(sequence, sizeBytes, lastSuccessNanos - startNanos);
-              }
-            } else if (decreaseCount == 0 && !heads.hasSaturatedLink()) {
-              // Unanswered pages would otherwise fill the initial limit.
-              raiseLimit();
+              int sizeBytes = result instanceof Found found ? found.body().size() : sentBytes;
+              limit.recordSuccess(
+                  sequence, sizeBytes, lastSuccessNanos - startNanos, activeCount * cost, growth);
             }
             dispatchRequests();
             callback.accept(result);
@@ -138,34 +134,6 @@ public final class PacedStore extends ForwardingObjectStore {
               queueDelayNanos = 0;
             }
           });
-    }
-
-    private void updateLimit(long sequence, int sizeBytes, long latencyNanos) {
-      int sizeClass = Integer.SIZE - Integer.numberOfLeadingZeros(sizeBytes);
-      if (baseLatencyNanos == Long.MAX_VALUE && heads.hasSaturatedLink()) {
-        // The latency of the first page includes its wait behind those heads.
-        baseLatencyNanos = heads.getBaseLatencyNanos();
-      }
-      baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
-      if (latencyNanos - baseLatencyNanos <= MAX_ADDED_LATENCY_NANOS) {
-        fastSequences[sizeClass] = Math.max(fastSequences[sizeClass], sequence);
-        raiseLimit();
-      } else if (fastSequences[sizeClass] > sequence) {
-        // A saturated link would have delayed that later transfer too.
-        raiseLimit();
-      } else if (limit == MIN_LIMIT) {
-        // The store is slow at any concurrency.
-        baseLatencyNanos = latencyNanos;
-      } else if (activeCount >= MIN_LIMIT) {
-        limit = Math.max(MIN_LIMIT, limit / 2);
-        decreaseCount++;
-      }
-    }
-
-    private void raiseLimit() {
-      if (!queue.isEmpty()) {
-        limit = Math.min(MAX_LIMIT, limit + (decreaseCount == 0 ? 1 : CONGESTED_GROWTH));
-      }
     }
   }
 }
