@@ -1,5 +1,6 @@
 package io.orgledger.internal.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +26,7 @@ final class ViewPublisher {
 
   private final Scheduler scheduler;
   private final LocalMember localMember;
+  private final MemberTable table;
   private final MembershipSettings settings;
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final List<Member> batch = new ArrayList<>();
@@ -40,6 +42,7 @@ final class ViewPublisher {
       Runnable onViewChanged) {
     this.scheduler = scheduler;
     this.localMember = localMember;
+    this.table = table;
     this.settings = settings;
     batchThrottle = new Throttle(scheduler, BATCH_INTERVAL_NANOS, this::publishBatch);
     notificationThrottle = new Throttle(scheduler, 0, onViewChanged);
@@ -51,6 +54,14 @@ final class ViewPublisher {
       view = new View(members.values());
     }
     return view;
+  }
+
+  /** Advances the member of {@code logId} to {@code state}, and publishes and returns it. */
+  Member recordState(long logId, Member.State state) {
+    table.advanceState(logId, state);
+    Member member = requireNonNull(table.findMember(logId));
+    publish(member);
+    return member;
   }
 
   /** Puts {@code member} into the view now, unless the view has a later state. */

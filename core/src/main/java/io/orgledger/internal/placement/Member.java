@@ -1,7 +1,7 @@
 package io.orgledger.internal.placement;
 
-/** One log, and the incarnation of a replica that writes it. */
-public record Member(long logId, String name, long generation, String address, State state) {
+/** One incarnation of a replica, and the log that it writes. */
+public record Member(MemberId id, long logId, String address, State state) {
   /** A log only advances in this order, so views merge by taking the later state. */
   public enum State {
     /** It has just started, and forwards requests while it compiles and connects. */
@@ -18,6 +18,19 @@ public record Member(long logId, String name, long generation, String address, S
     RETIRED
   }
 
+  /** Takes the fields in the order of a stored member record. */
+  public Member(long logId, String name, long generation, String address, State state) {
+    this(new MemberId(name, generation), logId, address, state);
+  }
+
+  public String name() {
+    return id.name();
+  }
+
+  public long generation() {
+    return id.generation();
+  }
+
   /** Returns whether the log may still commit. */
   public boolean isLive() {
     return state.compareTo(State.SEALED) < 0;
@@ -29,6 +42,6 @@ public record Member(long logId, String name, long generation, String address, S
   }
 
   public Member withState(State newState) {
-    return new Member(logId, name, generation, address, newState);
+    return new Member(id, logId, address, newState);
   }
 }
