@@ -51,6 +51,7 @@ class ArchitectureTest {
           "peer",
           "health",
           "membership",
+          "upgrade",
           "fsck",
           "routing",
           "key",

@@ -10,6 +10,7 @@ import io.orgledger.cli.tools.DemoCommand;
 import io.orgledger.cli.tools.ModelCommand;
 import io.orgledger.cli.tools.SimulateCommand;
 import io.orgledger.cli.tools.StoreCommand;
+import io.orgledger.internal.store.Release;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "orgledger",
     description = "Per-organization state on an object store, saved exactly once.",
     synopsisSubcommandLabel = "COMMAND",
+    version = "orgledger " + Release.VERSION,
     footer = {
       "",
       "Every flag has an environment variable: --data-dir is ORGLEDGER_DATA_DIR.",
@@ -54,6 +56,12 @@ public final class Main implements Callable<Integer> {
       scope = ScopeType.INHERIT,
       description = "Print this help.")
   boolean helpRequested;
+
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Print the version of this release.")
+  boolean versionRequested;
 
   @Option(
       names = "--stack-trace",
@@ -119,6 +127,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("export", ExportCommand.class);
     subcommands.put("import", ImportCommand.class);
     subcommands.put("fsck", FsckCommand.class);
+    subcommands.put("migrate", MigrateCommand.class);
     subcommands.put("rotate-peer-keys", RotatePeerKeysCommand.class);
     subcommands.put("bench", BenchCommand.class);
     subcommands.put("chaos", ChaosCommand.class);

@@ -132,6 +132,19 @@ final class ReplicaOptions {
   @Nullable Long maxClockSkewSeconds;
 
   @Option(
+      names = "--feature-level-rise-delay",
+      paramLabel = "SECONDS",
+      description =
+          "Time after the last replica of the previous release until the feature level rises, which ends rollbacks. Default: 86400.")
+  @Nullable Long featureLevelRiseDelaySeconds;
+
+  @Option(
+      names = "--hold-feature-level",
+      description =
+          "Keep the cluster's feature level while this replica runs, to allow a rollback.")
+  boolean featureLevelHeld;
+
+  @Option(
       names = "--max-view-delay-ms",
       paramLabel = "MS",
       description = "For fault tests: delay membership news by a random time up to this.")
@@ -145,7 +158,11 @@ final class ReplicaOptions {
             .setSingleHost(singleHost)
             .setCommitStreamEnabled(commitStreamEnabled)
             .setZone(zone)
+            .setFeatureLevelHeld(featureLevelHeld)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
+    if (featureLevelRiseDelaySeconds != null) {
+      builder.setFeatureLevelRiseDelay(Duration.ofSeconds(featureLevelRiseDelaySeconds));
+    }
     if (standbyMillis != null) {
       builder.setStandbyDuration(Duration.ofMillis(standbyMillis));
     }

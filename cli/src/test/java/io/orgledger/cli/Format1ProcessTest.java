@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class Format1ProcessTest {
   static final String DISTRIBUTION_PROPERTY = "format1.distribution";
 
-  private static final String FORMAT_ERROR = "unknown format version 2, expected 1";
+  private static final String FORMAT_ERROR = "unknown format version 3, expected 1";
   private static final String CLIENT_SOURCE =
       """
       import io.orgledger.client.OrgledgerClient;
@@ -96,7 +96,7 @@ class Format1ProcessTest {
 
     ServerProcess refused = newFleet.startReplica(paused.getName());
     assertThat(runNewCommand("import", importFile.toString()).err()).contains("stop all of them");
-    assertThat(waitForExit(refused)).contains("replicas of the earlier release are running");
+    assertThat(waitForExit(refused)).contains("replicas of a release before 0.2.0 are running");
     assertThat(runNewCommand("get", "acme").exitCode()).isZero();
     assertThat(runOldCommand("get", "acme").exitCode()).isZero();
     recording.verifyReads(paused.getUrl());

@@ -52,6 +52,15 @@ public record Cluster(String id, boolean isNew) {
         });
   }
 
+  /**
+   * Raises the cluster to {@link #LATEST_FEATURE_LEVEL} without the replicas' rise delay. No
+   * earlier release can open it afterwards, and running replicas use the level within 10 seconds.
+   * Throws while a replica of an earlier release runs, or one that holds the level.
+   */
+  public static Cluster raiseFeatureLevel(StoreLocation location) {
+    return runOperation(loop -> Bucket.raiseFeatureLevel(loop, location));
+  }
+
   private static Cluster runOperation(Function<EventLoop, Bucket> operation) {
     // The only events are completions of the requests that this thread waits for.
     try (EventLoop loop = new EventLoop(error -> {}, false)) {

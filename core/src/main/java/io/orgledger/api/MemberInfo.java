@@ -1,5 +1,7 @@
 package io.orgledger.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One incarnation of a replica, as another replica sees it.
  *
@@ -8,8 +10,15 @@ package io.orgledger.api;
  * @param address its advertised peer address, as host:port
  * @param logId the id of its log, in hexadecimal
  * @param state the state of its log
+ * @param release the version of its release, such as {@code 0.3.0}; null until it is known
  */
-public record MemberInfo(String name, long generation, String address, String logId, State state) {
+public record MemberInfo(
+    String name,
+    long generation,
+    String address,
+    String logId,
+    State state,
+    @Nullable String release) {
   /** A log only advances in this order. */
   public enum State {
     /** It has just started, and forwards requests while it compiles and connects. */

@@ -14,6 +14,7 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
+import io.orgledger.internal.upgrade.FeatureLevelMonitor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,8 @@ public final class ReplicaBuilder {
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
   private Duration maxViewDelay = Duration.ZERO;
+  private boolean featureLevelHeld;
+  private Duration featureLevelRiseDelay = FeatureLevelMonitor.DEFAULT_RISE_DELAY;
   private Duration commandTimeout = Duration.ofSeconds(1);
   private Duration maxClockSkew = TimeSource.DEFAULT_MAX_SKEW;
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
@@ -308,6 +311,26 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets for how long all live members must have run this release before this replica raises the
+   * cluster's feature level, which ends the possibility of a rollback. Default: 24 hours.
+   */
+  public ReplicaBuilder setFeatureLevelRiseDelay(Duration delay) {
+    featureLevelRiseDelay = Arguments.checkNotNegative("delay", delay);
+    return this;
+  }
+
+  /**
+   * Keeps the cluster at its feature level while this replica runs, so that a rollback stays
+   * possible. Off by default, because the fixes of the next level wait meanwhile; turn it on while
+   * a release is on trial for longer than the rise delay
+   * (journal/decisions/operations/feature-level.md).
+   */
+  public ReplicaBuilder setFeatureLevelHeld(boolean held) {
+    featureLevelHeld = held;
+    return this;
+  }
+
+  /**
    * Delays membership news by a random time up to {@code maxViewDelay}, to test an application or a
    * deploy under differing views. Default: zero.
    */
@@ -352,6 +375,8 @@ public final class ReplicaBuilder {
         standbyDuration,
         maxViewDelay,
         maxClockSkew,
+        featureLevelHeld,
+        featureLevelRiseDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(
             logSettings.withStream(commitStreamEnabled ? StreamSettings.forZone(zone) : null),

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
@@ -46,15 +47,29 @@ public final class BlockingShard {
   /** Exceeds the store's own timeout, and only expires if the event loop has stopped. */
   private static final long CALLBACK_TIMEOUT_SECONDS = 30;
 
+  private static final int THREAD_COUNT = 32;
+
   private final ObjectStore store;
   private final String description;
 
   /** A decoded {@code cluster} object. */
-  record StoredRecord(ClusterRecord record, String etag, int formatVersion) {}
+  record StoredRecord(ClusterRecord record, String etag, boolean isFormat1) {}
 
   public BlockingShard(ObjectStore store, String description) {
     this.store = store;
     this.description = description;
+  }
+
+  /** Runs the blocking {@code task} for each of {@code items}, several at a time. */
+  static <T> void runForEach(List<T> items, Consumer<T> task) {
+    Futures.runConcurrently(
+        0,
+        Math.min(THREAD_COUNT, items.size()),
+        threadIndex -> {
+          for (int index = threadIndex; index < items.size(); index += THREAD_COUNT) {
+            task.accept(items.get(index));
+          }
+        });
   }
 
   @Nullable StoredRecord readRecord() {
@@ -64,8 +79,7 @@ public final class BlockingShard {
     try {
       ClusterRecord record =
           ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
-      int formatVersion = ObjectFormat.isFormat1(found.body()) ? 1 : ObjectFormat.FORMAT_VERSION;
-      return new StoredRecord(record, found.etag(), formatVersion);
+      return new StoredRecord(record, found.etag(), ObjectFormat.isFormat1(found.body()));
     } catch (CorruptObjectException e) {
       throw Futures.newFailure("cannot open " + description + ": " + e.getMessage());
     }
@@ -73,10 +87,10 @@ public final class BlockingShard {
 
   /** Tries to replace {@code expectedEtag} (null: absent), and returns the record that won. */
   StoredRecord swapRecord(ClusterRecord record, @Nullable String expectedEtag) {
-    ByteString body = ObjectFormat.CLUSTER.encode(record);
+    ByteString body = FeatureLevelStore.encodeRecord(record);
     if (putObject(ObjectNames.CLUSTER, body, PutCondition.replacing(expectedEtag))
         instanceof Accepted accepted) {
-      return new StoredRecord(record, accepted.etag(), ObjectFormat.FORMAT_VERSION);
+      return new StoredRecord(record, accepted.etag(), /* isFormat1= */ false);
     }
     StoredRecord winner = readRecord();
     if (winner == null) {

@@ -11,7 +11,6 @@ import io.orgledger.internal.s3.S3Dialect;
 import io.orgledger.internal.s3.S3Signer;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import java.security.SecureRandom;
@@ -113,6 +112,13 @@ public final class Bucket {
     return new Bucket(loop, location, new Metrics(), Access.CREATE, level);
   }
 
+  /** Opens an existing cluster, and raises it to the latest feature level. */
+  public static Bucket raiseFeatureLevel(EventLoop loop, StoreLocation location) {
+    Bucket bucket = new Bucket(loop, location, new Metrics(), Access.PROBE).upgradeFormat(loop);
+    bucket.stored = bucket.createUpgrade(loop).raiseLevel(bucket.stored);
+    return bucket;
+  }
+
   /** Opens an existing cluster of any format with GET requests only. */
   public static Bucket openReadOnly(EventLoop loop, StoreLocation location, Metrics metrics) {
     return new Bucket(loop, location, metrics, Access.READ);
@@ -160,12 +166,10 @@ public final class Bucket {
 
   /** Applies the idempotent {@code change} to the {@code cluster} object. Blocks. */
   public void updateRecord(Consumer<ClusterRecord.Builder> change) {
-    if (stored.formatVersion() != ObjectFormat.FORMAT_VERSION) {
+    if (stored.isFormat1()) {
       throw Futures.newFailure(
           shards.get(0)
-              + " has storage format "
-              + stored.formatVersion()
-              + ": start a replica of this release first, which upgrades it");
+              + " has storage format 1: start a replica of this release first, which upgrades it");
     }
     while (true) {
       ClusterRecord.Builder changed = stored.record().toBuilder();
@@ -174,6 +178,7 @@ public final class Bucket {
         return;
       }
       stored = shards.get(0).swapRecord(changed.build(), stored.etag());
+      store.reportFeatureLevel(FeatureLevelStore.getLevel(stored.record()));
     }
   }
 
@@ -194,8 +199,12 @@ public final class Bucket {
   }
 
   private Bucket upgradeFormat(EventLoop loop) {
-    stored = new FormatUpgrade(loop, store, shards.get(0).toString()).run(stored);
+    stored = createUpgrade(loop).run(stored);
     return this;
+  }
+
+  private FormatUpgrade createUpgrade(EventLoop loop) {
+    return new FormatUpgrade(loop, store, shards.get(0).toString());
   }
 
   private static String formatId(StoredRecord stored) {

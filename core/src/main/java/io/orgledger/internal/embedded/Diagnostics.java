@@ -13,16 +13,20 @@ import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.KeyDiagnostics;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.upgrade.FeatureLevelMonitor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the engine's diagnostics to their public types. */
 final class Diagnostics {
   private Diagnostics() {}
 
-  static List<MemberInfo> convertMembers(View view) {
-    return view.getMembers().stream().map(Diagnostics::convertMember).toList();
+  static List<MemberInfo> convertMembers(View view, FeatureLevelMonitor releases) {
+    return view.getMembers().stream()
+        .map(member -> convertMember(member, releases.findVersion(member)))
+        .toList();
   }
 
   static List<Handoff> convertHandoffs(List<HandoffEvent> events) {
@@ -38,13 +42,14 @@ final class Diagnostics {
         response, bytes -> parseExplanation(bytes, Duration.ZERO).holder());
   }
 
-  private static MemberInfo convertMember(Member member) {
+  private static MemberInfo convertMember(Member member, @Nullable String release) {
     return new MemberInfo(
         member.name(),
         member.generation(),
         member.address(),
         ObjectNames.formatLogId(member.logId()),
-        MemberInfo.State.valueOf(member.state().name()));
+        MemberInfo.State.valueOf(member.state().name()),
+        release);
   }
 
   private static Handoff convertHandoff(HandoffEvent event) {

@@ -247,7 +247,8 @@ public final class EmbeddedReplica implements Replica {
 
   @Override
   public CompletableFuture<List<MemberInfo>> getMembers() {
-    return inspect(replica -> Diagnostics.convertMembers(replica.engine.getView()));
+    return inspect(
+        replica -> Diagnostics.convertMembers(replica.engine.getView(), replica.featureLevels));
   }
 
   @Override

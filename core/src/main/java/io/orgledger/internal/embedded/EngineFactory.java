@@ -13,11 +13,16 @@ import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
+import io.orgledger.internal.upgrade.FeatureLevelMonitor;
+import io.orgledger.internal.upgrade.FeatureLevelNetwork;
+import io.orgledger.internal.upgrade.MemberReleases;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -26,7 +31,9 @@ import java.util.function.Supplier;
 public final class EngineFactory {
   private final Scheduler scheduler;
   private final StoreHealth store;
+  private final ObjectStore unmonitoredStore;
   private final Network network;
+  private final MemberReleases releases = new MemberReleases();
   private final Metrics metrics;
   private final InvocationInterceptor interceptor;
   private final TimeSource timeSource;
@@ -39,7 +46,8 @@ public final class EngineFactory {
       Duration maxClockSkew) {
     this.scheduler = scheduler;
     this.store = new StoreHealth(store, scheduler);
-    this.network = network;
+    unmonitoredStore = store;
+    this.network = new FeatureLevelNetwork(network, store, releases);
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);
     interceptor = InvocationInterceptor.create(scheduler, store, metrics);
@@ -61,7 +69,14 @@ public final class EngineFactory {
   }
 
   public MembershipLifecycle createMembership(MembershipSettings settings) {
+    releases.setOwnSettings(settings);
     return new GossipMembership(scheduler, network, store, timeSource, metrics, settings);
+  }
+
+  /** Returns the monitor of the members of {@code view}, which the caller starts. */
+  public FeatureLevelMonitor createFeatureLevelMonitor(Supplier<View> view, Duration riseDelay) {
+    var client = new StoreClient(unmonitoredStore, scheduler, () -> true);
+    return new FeatureLevelMonitor(scheduler, client, releases, view, riseDelay, metrics);
   }
 
   /**

@@ -24,5 +24,7 @@ public record ReplicaSettings(
     Duration standbyDuration,
     Duration maxViewDelay,
     Duration maxClockSkew,
+    boolean holdsFeatureLevel,
+    Duration featureLevelRiseDelay,
     ExecutionSettings execution,
     EngineSettings engine) {}

@@ -25,6 +25,7 @@ import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
+import io.orgledger.internal.upgrade.FeatureLevelMonitor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   final Metrics metrics = new Metrics();
   final Environment.Adapters adapters;
   final ReplicaNode engine;
+  final FeatureLevelMonitor featureLevels;
   final SubmissionQueue submissions;
   private final PausedImportMonitor pausedImports;
   final StoreReader storeReader;
@@ -107,7 +109,8 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
               settings.maxClockSkew());
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
-              .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos());
+              .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos())
+              .withFeatureLevelHeld(settings.holdsFeatureLevel());
       LongSupplier firstRound = adapters.firstRound();
       engine =
           factory.createNode(
@@ -118,6 +121,8 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
               settings.engine(),
               memory);
       engine.setFirstRound(firstRound);
+      featureLevels =
+          factory.createFeatureLevelMonitor(engine::getView, settings.featureLevelRiseDelay());
       interceptor = factory.getInterceptor();
       timeSource = factory.getTimeSource();
       quarantine =
@@ -297,6 +302,7 @@ final class RunningReplica implements Engine.Listener, Watchdog.Listener {
   /** The engine is not ready while it is fenced or cut off, and has no event for that. */
   private void startEngine() {
     engine.start(this);
+    featureLevels.start();
     pollReadiness();
   }
 

@@ -98,7 +98,7 @@ public final class HeadStore {
       Consumer<@Nullable StoredHead> callback) {
     return store.compareAndSwap(
         ObjectNames.getHeadName(head.getKey()),
-        ObjectFormat.HEAD.encode(head),
+        ObjectFormat.HEAD.encode(head, store.getFeatureLevel()),
         previousEtag,
         hedgeDelayNanos,
         result ->

@@ -99,7 +99,7 @@ public final class RootRegister {
     checkTransition(previous.root(), next);
     return store.compareAndSwap(
         ObjectNames.getRootName(next.getLogId()),
-        ObjectFormat.ROOT.encode(next),
+        ObjectFormat.ROOT.encode(next, store.getFeatureLevel()),
         previous.etag(),
         hedgeDelayNanos,
         callback);

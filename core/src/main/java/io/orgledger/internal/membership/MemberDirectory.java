@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.Release;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ final class MemberDirectory {
         new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY);
     storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
-        ObjectFormat.GENERATION.encode(MemberCodec.toRecord(member)),
+        ObjectFormat.GENERATION.encode(createRecord(member)),
         etag,
         0,
         result -> {
@@ -125,9 +126,15 @@ final class MemberDirectory {
   void putMember(Member member, Runnable onStored) {
     storeClient.put(
         MemberCodec.getObjectName(member),
-        ObjectFormat.MEMBER.encode(
-            MemberCodec.toRecord(member).toBuilder().setAdvancesClock(true).build()),
+        ObjectFormat.MEMBER.encode(createRecord(member)),
         onStored);
+  }
+
+  private MemberRecord createRecord(Member member) {
+    return MemberCodec.toRecord(member).toBuilder()
+        .setAdvancesClock(true)
+        .setRelease(Release.createInfo(settings.holdsFeatureLevel()))
+        .build();
   }
 
   /** Deletes the member object; if its name is not known, a later listing does. */

@@ -16,6 +16,7 @@ import java.util.List;
  * @param standbyNanos time for which a new log gets no keys; 0 also skips the state JOINING
  * @param maxViewDelayNanos upper bound of a random delay of second-hand facts, for tests and
  *     benchmarks of differing views; 0 for none
+ * @param holdsFeatureLevel whether the replica keeps the feature level from rising
  */
 public record MembershipSettings(
     String name,
@@ -25,7 +26,8 @@ public record MembershipSettings(
     long sealWaitNanos,
     long listIntervalNanos,
     long standbyNanos,
-    long maxViewDelayNanos) {
+    long maxViewDelayNanos,
+    boolean holdsFeatureLevel) {
   public static final long DEFAULT_STANDBY_NANOS = SECONDS.toNanos(4);
 
   public MembershipSettings {
@@ -60,7 +62,8 @@ public record MembershipSettings(
         MILLISECONDS.toNanos(800),
         SECONDS.toNanos(60),
         DEFAULT_STANDBY_NANOS,
-        0);
+        0,
+        false);
   }
 
   public MembershipSettings withDelays(long standbyNanos, long viewDelayNanos) {
@@ -72,6 +75,20 @@ public record MembershipSettings(
         sealWaitNanos,
         listIntervalNanos,
         standbyNanos,
-        viewDelayNanos);
+        viewDelayNanos,
+        holdsFeatureLevel);
+  }
+
+  public MembershipSettings withFeatureLevelHeld(boolean isHeld) {
+    return new MembershipSettings(
+        name,
+        address,
+        pingIntervalNanos,
+        suspicionTimeoutNanos,
+        sealWaitNanos,
+        listIntervalNanos,
+        standbyNanos,
+        maxViewDelayNanos,
+        isHeld);
   }
 }

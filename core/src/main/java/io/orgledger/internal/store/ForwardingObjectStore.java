@@ -46,6 +46,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   }
 
   @Override
+  public void reportFeatureLevel(FeatureLevel level) {
+    delegate.reportFeatureLevel(level);
+  }
+
+  @Override
   public long getClockMillis() {
     return delegate.getClockMillis();
   }

@@ -34,7 +34,7 @@ public enum ObjectFormat {
   PEER_KEY('K'),
   QUARANTINE('Q');
 
-  /** The version of new frames. Its messages are supersets of those of format 1. */
+  /** The version of frames that have no level. Its messages are supersets of those of format 1. */
   public static final int FORMAT_VERSION = 2;
 
   private static final byte FORMAT_1 = 1;
@@ -52,6 +52,19 @@ public enum ObjectFormat {
     return encode(message, FORMAT_VERSION);
   }
 
+  /**
+   * Encodes a frame whose version is {@code level}, so that no release below that level decodes it.
+   * Every object that leads to a key's data is such a frame: heads, roots and segments.
+   */
+  public ByteString encode(MessageLite message, FeatureLevel level) {
+    return encode(message, level.getNumber());
+  }
+
+  /** Returns the unverified version of {@code frame}, or 0 if it is too short. */
+  public static int getVersion(ByteString frame) {
+    return frame.size() < HEADER_BYTES ? 0 : frame.byteAt(VERSION_OFFSET);
+  }
+
   /** Encodes a message for the replicas of a bucket that has not been upgraded. */
   public ByteString encodeInFormat1(MessageLite message) {
     return encode(message, FORMAT_1);
@@ -59,7 +72,7 @@ public enum ObjectFormat {
 
   /** Returns whether {@code frame} has version 1. A later frame may still carry format 1's data. */
   public static boolean isFormat1(ByteString frame) {
-    return frame.size() >= HEADER_BYTES && frame.byteAt(VERSION_OFFSET) == FORMAT_1;
+    return getVersion(frame) == FORMAT_1;
   }
 
   private ByteString encode(MessageLite message, int version) {
@@ -133,13 +146,13 @@ public enum ObjectFormat {
     if (frame.size() < HEADER_BYTES) {
       throw new CorruptObjectException(objectName, "truncated to " + frame.size() + " bytes");
     }
-    if (frame.byteAt(VERSION_OFFSET) != FORMAT_VERSION && !isFormat1(frame)) {
+    if (getVersion(frame) < FORMAT_1 || getVersion(frame) > FeatureLevel.LATEST.getNumber()) {
       throw new CorruptObjectException(
           objectName,
           "unknown format version "
               + frame.byteAt(VERSION_OFFSET)
               + ", expected 1 to "
-              + FORMAT_VERSION);
+              + FeatureLevel.LATEST.getNumber());
     }
     if (frame.substring(0, VERSION_OFFSET).asReadOnlyByteBuffer().getInt()
         != computeChecksum(frame)) {

@@ -45,6 +45,11 @@ public interface ObjectStore {
     return FeatureLevel.LATEST;
   }
 
+  /**
+   * Tells the process that the cluster has at least {@code level}, as a peer or a put has shown.
+   */
+  default void reportFeatureLevel(FeatureLevel level) {}
+
   /** Returns the number of shards, which throttle requests independently. */
   default int getShardCount() {
     return 1;

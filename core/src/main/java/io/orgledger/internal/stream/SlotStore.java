@@ -50,7 +50,7 @@ public final class SlotStore {
     StoreClient.PendingSwap swap =
         store.compareAndSwap(
             segment.getName(),
-            ObjectFormat.SLOT.encode(segment),
+            ObjectFormat.SLOT.encode(segment, store.getFeatureLevel()),
             null,
             hedgeDelayNanos,
             result ->

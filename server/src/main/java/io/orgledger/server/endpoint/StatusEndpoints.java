@@ -51,6 +51,7 @@ record StatusEndpoints(Replica replica) {
           JsonWriter json =
               ClusterJson.beginView(replica.getName(), members.join())
                   .putText("cluster_id", replica.getClusterId())
+                  .putNumber("feature_level", sumSeries(metrics.join(), "feature_level"))
                   .putBoolean("ready", ready);
           putLoad(json, metrics.join());
           json.putObjects(

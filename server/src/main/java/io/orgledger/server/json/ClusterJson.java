@@ -26,6 +26,7 @@ public final class ClusterJson {
           .putNumber("generation", member.generation())
           .putText("address", member.address())
           .putText("log_id", member.logId())
+          .putText("release", member.release())
           .endObject();
     }
     return json.endArray();

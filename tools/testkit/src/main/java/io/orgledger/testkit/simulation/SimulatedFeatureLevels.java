@@ -1,16 +1,25 @@
 package io.orgledger.testkit.simulation;
 
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
 import java.time.Duration;
-import java.util.SplittableRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** The feature level of a simulated cluster, and the level that each of its processes knows. */
+/**
+ * The feature level of a simulated cluster, and the level that each of its processes knows. Without
+ * a call of {@link #setLevel} the store has no {@code cluster} object, and the level is the latest.
+ */
 public final class SimulatedFeatureLevels {
   private final SimulatedWorld world;
-  private FeatureLevel previousLevel = FeatureLevel.LATEST;
-  private FeatureLevel level = FeatureLevel.LATEST;
-  private long riseNanos;
-  private long maxDelayNanos;
+  private final List<AtomicReference<FeatureLevel>> knownLevels = new ArrayList<>();
+  private int putCount;
 
   SimulatedFeatureLevels(SimulatedWorld world) {
     this.world = world;
@@ -18,7 +27,10 @@ public final class SimulatedFeatureLevels {
 
   /** Returns the level of the cluster, which no process exceeds. */
   public FeatureLevel getLevel() {
-    return level;
+    Found stored = world.getStore().getObjects().get(ObjectNames.CLUSTER);
+    return stored == null
+        ? FeatureLevel.LATEST
+        : FeatureLevel.of(ObjectFormat.getVersion(stored.body()));
   }
 
   /** Returns whether every process knows that the cluster has at least {@code minLevel}. */
@@ -28,26 +40,43 @@ public final class SimulatedFeatureLevels {
   }
 
   /** Sets the level of the cluster and of all processes. */
-  public void setLevel(FeatureLevel newLevel) {
-    previousLevel = newLevel;
-    level = newLevel;
+  public void setLevel(FeatureLevel level) {
+    putLevel(level);
+    knownLevels.forEach(known -> known.set(level));
   }
 
-  /** Raises the level to the latest. Each process learns of that within {@code maxDelay}. */
+  /**
+   * Raises the level to the latest, without a fence. Each process learns of that as in production,
+   * and within {@code maxDelay} at the latest.
+   */
   public void raiseLevel(Duration maxDelay) {
     world.traceEvent(() -> "the feature level rises to " + FeatureLevel.LATEST);
-    level = FeatureLevel.LATEST;
-    riseNanos = world.getNanos();
-    maxDelayNanos = maxDelay.toNanos();
+    putLevel(FeatureLevel.LATEST);
+    for (AtomicReference<FeatureLevel> known : knownLevels) {
+      if (maxDelay.isZero()) {
+        known.set(FeatureLevel.LATEST);
+      } else {
+        world.schedule(
+            world.getRandom().nextLong(maxDelay.toNanos()), () -> known.set(FeatureLevel.LATEST));
+      }
+    }
   }
 
-  FeatureLevel getKnownLevel(SimulatedProcess process) {
-    if (level == previousLevel) {
-      return level;
-    }
-    long delayNanos =
-        new SplittableRandom(world.getSeed() + process.getAddress().hashCode())
-            .nextLong(maxDelayNanos + 1);
-    return world.getNanos() - riseNanos >= delayNanos ? level : previousLevel;
+  /** Returns the store of a process that has just read the {@code cluster} object. */
+  ObjectStore wrapStore(ObjectStore client) {
+    var known = new AtomicReference<>(getLevel());
+    knownLevels.add(known);
+    return new FeatureLevelStore(client, known);
+  }
+
+  private void putLevel(FeatureLevel level) {
+    ClusterRecord record =
+        ClusterRecord.newBuilder().setShardCount(1).setFeatureLevel(level.getNumber()).build();
+    world
+        .getStore()
+        .getObjects()
+        .put(
+            ObjectNames.CLUSTER,
+            new Found(FeatureLevelStore.encodeRecord(record), "level-" + putCount++));
   }
 }

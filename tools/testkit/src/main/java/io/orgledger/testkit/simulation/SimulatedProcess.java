@@ -54,7 +54,7 @@ public final class SimulatedProcess implements Scheduler {
     this.random = random;
     // System.nanoTime has an arbitrary origin, which may be negative.
     nanosOrigin = random.nextLong(-(1L << 50), 1L << 50);
-    store = world.getStore().createClient(this);
+    store = world.getFeatureLevels().wrapStore(world.getStore().createClient(this));
     endpoint = world.getNetwork().createEndpoint(this);
   }
 

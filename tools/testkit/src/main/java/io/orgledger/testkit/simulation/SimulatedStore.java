@@ -5,7 +5,6 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LimitEnforcer;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.emulator.admin.ServiceLimits;
-import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -330,11 +329,6 @@ public final class SimulatedStore {
     @Override
     public int getShardIndex(String name) {
       return SimulatedStore.this.getShardIndex(name);
-    }
-
-    @Override
-    public FeatureLevel getFeatureLevel() {
-      return world.getFeatureLevels().getKnownLevel(process);
     }
 
     @Override

@@ -81,6 +81,7 @@ public record ClusterSettings(
         defaults.sealWaitNanos(),
         listInterval.toNanos(),
         standby.toNanos(),
-        maxViewDelay.toNanos());
+        maxViewDelay.toNanos(),
+        /* holdsFeatureLevel= */ false);
   }
 }

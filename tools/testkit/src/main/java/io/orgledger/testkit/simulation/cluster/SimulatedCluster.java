@@ -63,6 +63,7 @@ public final class SimulatedCluster {
   private Application otherDefinitions = Application.newBuilder().build();
   private @Nullable Supplier<Machine> machineSampler;
   private UnaryOperator<ClusterSettings> replicaSettings = UnaryOperator.identity();
+  private Supplier<SimulatedRelease> releaseSampler = () -> SimulatedRelease.HOLDING;
   private @Nullable SimulatedClient javaClient;
   private double javaClientShare;
   private double deliveryFailureProbability;
@@ -128,6 +129,11 @@ public final class SimulatedCluster {
     replicaSettings = function;
   }
 
+  /** Gives each replica that starts later a release from {@code sampler}. */
+  public void setReleaseSampler(Supplier<SimulatedRelease> sampler) {
+    releaseSampler = sampler;
+  }
+
   /** Gives each replica that starts later a cold JVM on a machine from {@code sampler}. */
   public void setMachineSampler(Supplier<Machine> sampler) {
     machineSampler = sampler;
@@ -152,6 +158,7 @@ public final class SimulatedCluster {
             name,
             process,
             replicaSettings.apply(settings),
+            releaseSampler.get(),
             interceptor ->
                 Application.newBuilder()
                     .addAll(blockingCommands.createDefinitions(process, interceptor))
@@ -295,7 +302,7 @@ public final class SimulatedCluster {
           .getStore()
           .put(
               name,
-              ObjectFormat.ROOT.encode(sealed),
+              ObjectFormat.ROOT.encode(sealed, world.getFeatureLevels().getLevel()),
               PutCondition.replacing(stored.etag()),
               result -> {});
     }

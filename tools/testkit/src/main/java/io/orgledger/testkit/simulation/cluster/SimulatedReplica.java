@@ -30,6 +30,7 @@ public final class SimulatedReplica {
 
   private final SimulatedWorld world;
   private final String name;
+  private final SimulatedRelease release;
   private final SimulatedProcess process;
   private final Metrics metrics = new Metrics();
   private final FalsifiedMembership membership;
@@ -48,7 +49,7 @@ public final class SimulatedReplica {
       SimulatedProcess process,
       ClusterSettings settings,
       Application application) {
-    this(world, name, process, settings, interceptor -> application);
+    this(world, name, process, settings, SimulatedRelease.HOLDING, interceptor -> application);
   }
 
   SimulatedReplica(
@@ -56,22 +57,29 @@ public final class SimulatedReplica {
       String name,
       SimulatedProcess process,
       ClusterSettings settings,
+      SimulatedRelease release,
       Function<InvocationInterceptor, Application> applicationFactory) {
     this.world = world;
     this.name = name;
     this.process = process;
     memory = new MemoryBudget(settings.engine().memoryBytes());
+    this.release = release;
+    boolean isPrevious = release == SimulatedRelease.PREVIOUS;
+    // It exits when it finds its root or its generation object in a frame of version 3.
+    fatalErrorAllowed = isPrevious;
     var factory =
         new EngineFactory(
             process,
-            process.getStore(),
-            process.getNetwork(),
+            isPrevious ? new PreviousReleaseStore(process.getStore()) : process.getStore(),
+            isPrevious ? new PreviousReleaseNetwork(process.getNetwork()) : process.getNetwork(),
             metrics,
             TimeSource.DEFAULT_MAX_SKEW);
     membership =
         new FalsifiedMembership(
             factory.createMembership(
-                settings.createMembershipSettings(name, process.getAddress())));
+                settings
+                    .createMembershipSettings(name, process.getAddress())
+                    .withFeatureLevelHeld(release == SimulatedRelease.HOLDING)));
     engine =
         factory.createNode(
             membership,
@@ -83,6 +91,13 @@ public final class SimulatedReplica {
     process.execute(
         () -> factory.getInterceptor().quarantine().start(/* processId= */ 1, () -> {}));
     process.execute(() -> engine.start(new Listener()));
+    if (!isPrevious) {
+      factory.createFeatureLevelMonitor(membership::getView, Duration.ZERO).start();
+    }
+  }
+
+  public SimulatedRelease getRelease() {
+    return release;
   }
 
   public String getName() {

@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.swarm;
 
-import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.check.Property;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final int LEDGER_SEED_PERIOD = 4;
   private static final int STREAM_SEED_PERIOD = 3;
-  private static final int FEATURE_LEVEL_SEED_PERIOD = 7;
 
   /** The documented tolerance. A longer stall of a link is a partition, and so a fault. */
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
@@ -61,7 +59,6 @@ public final class Simulation {
     if (runsStreams(seed)) {
       SwarmSettings.enableStreams(cluster, sampler);
     }
-    setUpFeatureLevel(world);
     Workload workload = new Workload(cluster, sampler);
     Map<Property, Long> ledgerCheckCounts = Map.of();
     Throwable failure = null;
@@ -84,23 +81,11 @@ public final class Simulation {
         failure);
   }
 
-  /** Of seven seeds, one stays at level 2, two rise during the faults, and four start at 3. */
-  private static void setUpFeatureLevel(SimulatedWorld world) {
-    int index = Math.floorMod(world.getSeed(), FEATURE_LEVEL_SEED_PERIOD);
-    if (index <= 2) {
-      world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
-    }
-    if (index == 1 || index == 2) {
-      Sampler sampler = new Sampler(new SplittableRandom(world.getSeed()));
-      world.schedule(
-          sampler.sampleMillis(500, 4000).toNanos(),
-          () -> world.getFeatureLevels().raiseLevel(Duration.ofSeconds(10)));
-    }
-  }
-
   private static Map<Property, Long> runPhases(
       SimulatedCluster cluster, Sampler sampler, Workload workload) {
     ProcessFaults processes = new ProcessFaults(cluster, sampler);
+    FeatureLevelFaults featureLevel = new FeatureLevelFaults(cluster);
+    featureLevel.start(processes);
     BlockingFaults blocking = new BlockingFaults(cluster, sampler);
     FaultInjector faults = new FaultInjector(cluster, sampler, processes, blocking);
     LedgerRun ledger =
@@ -114,6 +99,7 @@ public final class Simulation {
     cluster.getWorld().runFor(sampler.sampleMillis(4000, 25_000));
     workload.stop();
     faults.stop();
+    featureLevel.stop();
     cluster.getWorld().getNetwork().setMaxLatency(MAX_HEALTHY_LATENCY);
     if (ledger != null) {
       ledger.stop();
