@@ -1,7 +1,7 @@
 /*
  * Safety model of the trim of a sealed log (rules 9, 12 and 20). The log has three keys, which other logs acquire in any order.
  * Each trimmer copies the keys that it believes unacquired to one new run, and swaps the root to that run. An erasure of
- * ERASED_KEY deletes unreferenced runs. The retirer keeps the root that it read first, as release 0ae465f does.
+ * ERASED_KEY deletes unreferenced runs. The retirer swaps the root that it read first.
  * Any process may stop at any step, and each put that has been sent may land at any later time.
  *
  * Properties: the root references stored records of every unacquired key, and no run has the erased key after the erasure.

@@ -18,14 +18,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A rolling upgrade from the release that kept no record of a settled collection. */
+/** An upgrade from the release that kept no record of a settled collection. */
 @Timeout(180)
 @EnabledIfSystemProperty(
     named = "format2.distribution",
     matches = ".+",
     disabledReason = "needs -Dformat2.distribution=DIRECTORY, the distribution of commit 0ae465f")
 class CollectionUpgradeTest {
-  /** Enough that each of two replicas holds some. */
   private static final List<String> ORGS =
       IntStream.range(0, 24).mapToObj(index -> "/v1/orgs/org" + index).toList();
 
@@ -46,6 +45,7 @@ class CollectionUpgradeTest {
               GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
         oldFleet.addReplicas(1);
         settleUnansweredCollections(oldFleet.getUrls().get(0), receiver);
+        oldFleet.getReplicas().get(0).terminate();
         var upgraded = newFleet.startReplica("upgraded");
         newFleet.waitUntilReady(upgraded);
         URI url = upgraded.getUrl();
@@ -56,7 +56,6 @@ class CollectionUpgradeTest {
           Exchange collect = sendPost(url, org + INVOICE + "/collect?timeout_ms=300", "");
           assertThat(collect.status()).as("%s", collect.answer()).isIn(200, 503, 504);
         }
-        oldFleet.getReplicas().get(0).terminate();
         receiver.acceptAll();
         for (String org : ORGS) {
           waitUntil(() -> sendPost(url, org + INVOICE + "/collect", "").status() < 429);

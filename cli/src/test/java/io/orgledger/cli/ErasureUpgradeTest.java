@@ -1,23 +1,19 @@
 package io.orgledger.cli;
 
-import static io.orgledger.cli.FleetRecording.getJson;
 import static io.orgledger.cli.TestDeployment.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.cli.FleetRecording.Exchange;
 import io.orgledger.harness.ChildProcess;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Erases with processes of c3e1efa, and in a fleet that mixes 0ae465f with this release. */
+/** Erases with processes of c3e1efa, and upgrades through 0ae465f to this release. */
 @Timeout(180)
 @EnabledIfSystemProperty(named = "format1.distribution", matches = ".+")
 @EnabledIfSystemProperty(named = "format2.distribution", matches = ".+")
@@ -71,11 +67,10 @@ class ErasureUpgradeTest {
             GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
       format2Fleet.addReplicas(1);
       writeIdPages(format2Fleet.getUrls().get(0), "paged", "format2");
+      format2Fleet.getReplicas().get(0).terminate();
       var upgraded = newFleet.startReplica("upgraded");
       newFleet.waitUntilReady(upgraded);
       URI url = upgraded.getUrl();
-      eraseOnBothReplicas(url);
-      format2Fleet.getReplicas().get(0).terminate();
 
       waitUntil(() -> listObjectsWithMarker().isEmpty());
 
@@ -108,29 +103,6 @@ class ErasureUpgradeTest {
         GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
       fleet.addReplicas(1);
       waitUntil(() -> listObjectsWithMarker().isEmpty());
-    }
-  }
-
-  @Test
-  @ExpectedFailure(message = "paused in the answer to the erasure")
-  void reportsPauseOfRestoreThroughEarlierRelease() throws Exception {
-    runCommand(launcher, "import", DamagedExportTest.FORMAT_1_EXPORT.toAbsolutePath());
-    try (LocalCluster format2Fleet = createReleasedFleet("format2");
-        LocalCluster newFleet =
-            GoldenFleet.createCluster(launcher, directory.resolve("new"), store, receiver)) {
-      newFleet.waitUntilReady(newFleet.startReplica("upgraded"));
-      var gateway = format2Fleet.startReplica("gateway");
-      format2Fleet.waitUntilReady(gateway);
-      URI gatewayUrl = gateway.getUrl();
-
-      // The upgraded replica is the preferred owner of at least one of them.
-      for (String org : List.of("ledger", "application", "erased", "both")) {
-        Exchange erasure = send(gatewayUrl, "DELETE", org, "erase-after-restore", "");
-        assertThat(erasure.status()).isEqualTo(200);
-        assertThat(erasure.answer().get("paused"))
-            .as("paused in the answer to the erasure of %s", org)
-            .isEqualTo(send(gatewayUrl, "GET", org, "", "").answer().get("paused"));
-      }
     }
   }
 
@@ -167,19 +139,6 @@ class ErasureUpgradeTest {
     }
     writeIdPages(url, "paged", "format1");
     waitUntil(() -> listObjectsWithMarker().stream().anyMatch(name -> name.startsWith("pages/")));
-  }
-
-  /** Erases new organizations until each replica has been the holder of one. */
-  private static void eraseOnBothReplicas(URI url) throws Exception {
-    waitUntil(() -> !getJson(url, "/v1/members").findValuesAsText("state").contains("standby"));
-    Set<String> holderNames = new HashSet<>();
-    for (int index = 0; holderNames.size() < 2; index++) {
-      String org = "mixed" + index;
-      writeIdPages(url, org, MARKER);
-      holderNames.add(getJson(url, "/v1/orgs/" + org + "/owner").path("replica").asText());
-      send(url, "DELETE", org, "erase", "");
-      waitForCompletion(url, org);
-    }
   }
 
   private static void waitForCompletion(URI url, String org) throws Exception {

@@ -3,8 +3,11 @@ package io.orgledger.cli;
 import static io.orgledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.store.Release;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +28,14 @@ final class MainTest {
 
     assertThat(result.exitCode()).isZero();
     assertThat(result.out()).containsPattern("(?s)Examples?:.*orgledger " + subcommand);
+  }
+
+  @Test
+  void printsTheVersionOfTheMavenProject() throws Exception {
+    CommandResult result = CommandResult.runCommand("--version");
+
+    assertThat(result.out()).isEqualToIgnoringNewLines("orgledger " + Release.VERSION);
+    assertThat(Files.readString(Path.of("pom.xml"))).contains("<version>" + Release.VERSION + "<");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.StoreWorkers;
@@ -14,7 +13,6 @@ import io.orgledger.internal.embedded.InMemoryEnvironment;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.proto.ClockRecord;
 import io.orgledger.internal.proto.Head;
-import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectFormat;
@@ -105,7 +103,7 @@ class ExpiredResultRemovalTest {
     this.hasStoreClock = hasStoreClock;
     List<SavedRequest> exported = exportRequests("key");
 
-    boolean isExpired = runAgeHours > 24 && hasStoreClock;
+    boolean isExpired = runAgeHours > 24;
     assertThat(exported)
         .filteredOn(request -> request.result().length > 0)
         .hasSize(isExpired ? 1 : 2);
@@ -159,22 +157,6 @@ class ExpiredResultRemovalTest {
     assertThat(retry.value()).isEqualTo(EXPIRED_RESULT);
   }
 
-  /** Replicas of 0ae465f have run for the last 20 hours, without updating the cluster's clock. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void defersReuseOfIdThatExpiredAfterRollback(boolean isProvisional) throws Exception {
-    saveRunWithClusterTime(createTime(20, isProvisional));
-    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
-        .isEqualTo(WriteResult.Status.DUPLICATE);
-
-    putObject(
-        ObjectNames.MEMBER_PREFIX + "ffffffffffffffff.1.YQ.YQ",
-        ObjectFormat.MEMBER.encode(MemberRecord.newBuilder().setLogId(-1).build()));
-
-    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
-        .isEqualTo(WriteResult.Status.UNAVAILABLE);
-  }
-
   @Test
   void defersReuseOfIdThatExpiredBeforeSecondUpgrade() throws Exception {
     saveRunWithClusterTime(
@@ -196,18 +178,15 @@ class ExpiredResultRemovalTest {
 
   /** The run is new, and both clocks have jumped by 48 hours since its flush. */
   @Test
-  @ExpectedFailure(message = "exported live results")
-  void exportsLiveResultWhileBothClocksAreAhead() throws Exception {
+  void appliesNoRetryTwiceAfterExportWhileBothClocksAreAhead() throws Exception {
     saveRunOfEarlierRelease(48);
 
-    assertThat(exportRequests("key"))
-        .as("exported live results")
-        .anyMatch(request -> request.version() == 1 && request.result().length > 0);
+    assertThat(submitAfterRestore(exportRequests("key"), INVOICE).status())
+        .isEqualTo(WriteResult.Status.UNAVAILABLE);
   }
 
   /** Format 1 erased the key after this run, and dropped the run with the erase request. */
   @Test
-  @ExpectedFailure(message = "exported erased results")
   void omitsErasedResultOnStoreWithoutClock() throws Exception {
     saveRunOfEarlierRelease(240);
     hasStoreClock = false;

@@ -12,7 +12,6 @@ import io.orgledger.internal.execution.StateReader;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.requestid.RequestBatch;
 import io.orgledger.internal.state.KeyState;
-import io.orgledger.internal.time.ClockSupportCheck;
 import io.orgledger.internal.time.ClusterClock;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +35,11 @@ final class KeyScan {
   /** Null until it is needed. */
   private ClusterClock.@Nullable StoredTime clusterTime;
 
-  /** Null until it is needed. */
-  private ClockSupportCheck.@Nullable Result clockSupport;
-
   private enum Expiry {
     RECENT,
-    /** Expired only by this process's clock and the store's, which may have jumped together. */
+    /**
+     * Expired only by this process's clock and, if it has one, the store's. Both may have jumped.
+     */
     UNDECIDED,
     EXPIRED
   }
@@ -159,23 +157,10 @@ final class KeyScan {
           });
     } else if (expiryMillis < clusterTime.confirmedMillis()) {
       visitRequests(batch, Expiry.EXPIRED);
-    } else if (storeMillis == 0) {
-      // The store sends no Date, and one clock proves no expiry.
-      visitRequests(batch, Expiry.RECENT);
-    } else if (expiryMillis < clusterTime.liveFromMillis()) {
-      visitRequests(batch, Expiry.UNDECIDED);
-    } else if (clockSupport == null) {
-      operation.session.clockSupport.checkMembers(
-          operation.session.client.createScopedClient(operation::isActive),
-          operation::reportProgress,
-          result -> {
-            clockSupport = result;
-            classifyRequests(batch);
-          });
     } else {
+      // The cluster's clock lags after a stop of all replicas, which then keep such ids too.
       visitRequests(
-          batch,
-          clockSupport == ClockSupportCheck.Result.SUPPORTED ? Expiry.RECENT : Expiry.UNDECIDED);
+          batch, expiryMillis < clusterTime.liveFromMillis() ? Expiry.UNDECIDED : Expiry.RECENT);
     }
   }
 

@@ -9,7 +9,6 @@ import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.PacedStore;
 import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.time.ClockSupportCheck;
 import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 
@@ -32,7 +31,6 @@ final class StoreSession {
   final StoredKeyLoader loader;
   final AbsentKeyCheck absentKeys;
   final ChallengeIssuer challenges;
-  final ClockSupportCheck clockSupport = new ClockSupportCheck();
   final Comparator<String> listingOrder;
 
   private final BooleanSupplier isStopped;

@@ -72,11 +72,6 @@ public final class IdWindows {
     return SECONDS.toMillis(nowSeconds) - RECENT_MILLIS - PAST_MILLIS;
   }
 
-  /** Returns an epoch time that had passed at the last flush of {@code run}, by its timestamps. */
-  static long getMinFlushMillis(IdRun run) {
-    return run.hasMaxTimestampMillis() ? run.getMaxTimestampMillis() - FUTURE_MILLIS : 0;
-  }
-
   public static boolean isRecent(IdRun run, long nowSeconds) {
     return run.getLastFlushSeconds() != 0
         && nowSeconds - run.getLastFlushSeconds() <= RECENT_SECONDS;

@@ -8,6 +8,7 @@ import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.time.RetentionPeriods;
 import io.orgledger.internal.time.TimeBounds;
 import java.util.List;
 
@@ -24,8 +25,6 @@ public record Layout(
     CollisionSearch collisions,
     long idBufferStartSeconds,
     long confirmedSeconds) {
-  /** Covers the request that starts the takeover which lowers a floor. */
-  private static final long LOWERED_FLOOR_MARGIN_MILLIS = 3_000;
 
   private static final long DAY_MILLIS = DAYS.toMillis(1);
   private static final int RUN_HEAP_BYTES = 150;
@@ -62,36 +61,31 @@ public record Layout(
 
   /**
    * Lowers a floor that is above every timestamp that can have been saved. Only a release without
-   * the cluster's clock set such a floor, during a forward jump of the clocks.
+   * the cluster's clock set such a floor, during a forward jump of the clocks. The ids that it
+   * dropped may have been dated up to an hour ahead, so the floor stays above those.
    */
   public Layout withValidFloor(TimeBounds now) {
     long latestMillis = Math.max(now.latestMillis(), SECONDS.toMillis(confirmedSeconds));
     if (!now.isKnown() || !IdWindows.isTooNew(idFloorMillis - 1, latestMillis)) {
       return this;
     }
-    long floorMillis = latestMillis - LOWERED_FLOOR_MARGIN_MILLIS;
+    long floorMillis = latestMillis + RetentionPeriods.FUTURE_MILLIS + 1;
     return new Layout(
         root, idRuns, floorMillis, collisions, idBufferStartSeconds, confirmedSeconds);
   }
 
   /**
-   * Returns the times by which these ids may expire. A provisional time counts only as far as this
-   * layout shows that it has passed. See journal/bugs/open/clock-jump-at-first-upgraded-start.md.
+   * Returns the times by which these ids may expire. A provisional time counts only as far as a
+   * checkpoint has confirmed it: flush times and timestamps may come from a clock that was ahead.
+   * See journal/bugs/open/clock-jump-at-first-upgraded-start.md.
    */
   public TimeBounds getConfirmedTime(TimeBounds now) {
     return new TimeBounds(
         now.retentionProvisionalMillis() == 0 ? now.retentionMillis() : 0,
         now.earliestProvisionalMillis() == 0
             ? now.earliestMillis()
-            : Math.min(now.earliestMillis(), findPassedMillis()),
+            : Math.min(now.earliestMillis(), Math.max(1, SECONDS.toMillis(confirmedSeconds))),
         now.latestMillis());
-  }
-
-  /** Flush times are no evidence, since one clock that is ahead suffices to raise them. */
-  private long findPassedMillis() {
-    return confirmedSeconds != 0
-        ? SECONDS.toMillis(confirmedSeconds)
-        : idRuns.stream().mapToLong(IdWindows::getMinFlushMillis).reduce(1, Math::max);
   }
 
   /** Returns a time that has passed. Without the cluster's clock, only this layout shows one. */

@@ -105,7 +105,7 @@ public final class ClusterClock {
           ObjectFormat.CLOCK
               .decode(ObjectNames.CLOCK, found.body(), ClockRecord.parser())
               .getRecent();
-      // The offset may be time in which an earlier release ran, between two upgrades.
+      // The offset may be time in which a release before 0.2.0 ran, between two upgrades.
       return time.getProvisional()
           ? new StoredTime(0, StepFilteredTime.getMaxMillis(time))
           : new StoredTime(time.getMillis(), time.getMillis());
@@ -145,10 +145,7 @@ public final class ClusterClock {
           if (!(result instanceof Found found)) {
             ClockRecord.Time time = createProvisionalTime();
             putRecord(ClockRecord.newBuilder().setRecent(time).setRetention(time), null);
-          } else if (latest == null) {
-            decodeReading(found);
-            resetTimeAfterRollback();
-          } else if (!latest.etag().equals(found.etag())) {
+          } else if (latest == null || !latest.etag().equals(found.etag())) {
             adoptObject(found);
           } else {
             putRecord(advanceRecord(latest), found.etag());
@@ -161,34 +158,6 @@ public final class ClusterClock {
     // Only the earlier of the two times has certainly passed.
     return StepFilteredTime.createTime(
         Math.min(scheduler.getWallMillis(), storeMillis), storeMillis);
-  }
-
-  /**
-   * Restarts the time for 24 hours, as at the first upgrade, if the object has had no update for
-   * that window and an earlier release has run. That release has expired ids by its own clocks.
-   */
-  private void resetTimeAfterRollback() {
-    Reading reading = latest;
-    if (reading == null
-        || createProvisionalTime().getMillis()
-                - StepFilteredTime.getMaxMillis(reading.record().getRecent())
-            <= RetentionPeriods.RECENT_PERIOD_MILLIS) {
-      scheduler.schedule(pollIntervalNanos, this::pollObject);
-      return;
-    }
-    new ClockSupportCheck()
-        .checkMembers(
-            store,
-            /* onProgress= */ () -> {},
-            result -> {
-              if (result == ClockSupportCheck.Result.UNSUPPORTED) {
-                putRecord(
-                    reading.record().toBuilder().setRecent(createProvisionalTime()),
-                    reading.etag());
-              } else {
-                scheduler.schedule(pollIntervalNanos, this::pollObject);
-              }
-            });
   }
 
   private ClockRecord.Builder advanceRecord(Reading reading) {

@@ -82,7 +82,7 @@ final class LogRecovery {
   private final LocalPlacement placement;
   private final LogReader reader;
   private final LogRetirer retirer;
-  private final TrimSupport trimSupport;
+  private final AwaitedLogs awaitedLogs;
   private final RecoveryOfferSender sender;
   private final CorruptionReporter corruption;
   private final Reservation batchMemory;
@@ -177,7 +177,7 @@ final class LogRecovery {
       LocalPlacement placement,
       LogReader reader,
       LogRetirer retirer,
-      TrimSupport trimSupport,
+      AwaitedLogs awaitedLogs,
       RecoveryOfferSender sender,
       CorruptionReporter corruption,
       Reservation batchMemory,
@@ -190,7 +190,7 @@ final class LogRecovery {
     this.placement = placement;
     this.reader = reader;
     this.retirer = retirer;
-    this.trimSupport = trimSupport;
+    this.awaitedLogs = awaitedLogs;
     this.sender = sender;
     this.corruption = corruption;
     this.batchMemory = batchMemory;
@@ -255,7 +255,7 @@ final class LogRecovery {
       return offerBatch(selectBatch(/* freeCount= */ 0));
     } else if (phase == Phase.OFFERING && entriesByKey.isEmpty()) {
       retireLog(requireNonNull(image));
-    } else if (phase == Phase.OFFERING && isTrimDue() && trimSupport.pollMembers()) {
+    } else if (phase == Phase.OFFERING && isTrimDue()) {
       trimLog();
     } else if (phase == Phase.OFFERING) {
       repeatOffers();
@@ -500,7 +500,7 @@ final class LogRecovery {
   }
 
   private boolean isStalled() {
-    return (isInherited || overdueCount > 0 || trimSupport.isAwaited(logId))
+    return (isInherited || overdueCount > 0 || awaitedLogs.isAwaited(logId))
         && scheduler.getNanos() - lastProgressNanos >= STALL_TIMEOUT_NANOS
         && entriesByKey.values().stream()
             .allMatch(entry -> !entry.outstanding || entry.repeatCount > 0);
@@ -516,8 +516,7 @@ final class LogRecovery {
             .map(entry -> entry.encodedKey)
             .toList(),
         batchMemory.getAccount(),
-        // A member may have joined meanwhile.
-        () -> !closed && trimSupport.pollMembers(),
+        () -> !closed,
         isTrimmed -> {
           trimResult = isTrimmed;
           onStepDone.run();

@@ -52,7 +52,8 @@ public final class TransferCoordinator implements LocalKeys {
   private final TransferScheduler transfers;
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
-  private final TrimSupport trimSupport;
+  private final AwaitedLogs awaitedLogs;
+  private final PeerOutbox outbox;
   private List<Long> completedJoinerLogIds = List.of();
 
   public TransferCoordinator(
@@ -75,7 +76,7 @@ public final class TransferCoordinator implements LocalKeys {
     var takeoverMemory = budget.getAccount("takeovers", MemoryBudget.Priority.LOAD, lifetime);
     var recoveryMemory = budget.getAccount("recoveries", MemoryBudget.Priority.LOAD, lifetime);
     Metrics metrics = replicaMetrics.createScopedView(lifetime);
-    PeerOutbox outbox = router.getOutbox();
+    outbox = router.getOutbox();
     var store = stores.createClient(Priority.TAKEOVER, lifetime);
     var backgroundStore = stores.createClient(Priority.BACKGROUND, lifetime);
     var heads = new HeadStore(store, scheduler.getRandom());
@@ -135,7 +136,7 @@ public final class TransferCoordinator implements LocalKeys {
                     acknowledger),
             this::onKeyAdded,
             metrics);
-    trimSupport = new TrimSupport(scheduler, placement, outbox);
+    awaitedLogs = new AwaitedLogs(scheduler);
     var offerSender =
         new RecoveryOfferSender(
             log.getLogId(), outbox, settings.maxOfferBytes(), /* resendsRecords= */ false);
@@ -156,7 +157,7 @@ public final class TransferCoordinator implements LocalKeys {
                     placement,
                     logReader,
                     retirer,
-                    trimSupport,
+                    awaitedLogs,
                     offerSender,
                     corruption,
                     recoveryMemory.getLargeItemAccount().createReservation(),
@@ -255,7 +256,10 @@ public final class TransferCoordinator implements LocalKeys {
   @Override
   public void onMessage(long senderLogId, OwnershipMessage message) {
     keys.onMessage(senderLogId, message);
-    trimSupport.onMessage(senderLogId, message);
+    awaitedLogs.onMessage(message);
+    if (message.getTrimSupportRequested()) {
+      outbox.getMessage(senderLogId, 0).setTrimSupported(true);
+    }
     for (Offer offer : message.getOffersList()) {
       if (offer.getPlanned()) {
         receiver.onKeyOffered(offer.getKey());

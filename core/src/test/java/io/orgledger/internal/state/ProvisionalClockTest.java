@@ -3,7 +3,6 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.IdRun;
@@ -103,7 +102,6 @@ class ProvisionalClockTest {
   }
 
   @Test
-  @ExpectedFailure(message = "Duplicate")
   void keepsIdIfEarlierReleaseAcceptedEventDatedInTheStep() {
     SavedIds saved = saveRun();
     fixture.wallMillis += Duration.ofDays(2).toMillis();
@@ -118,15 +116,16 @@ class ProvisionalClockTest {
     assertLookup(saved.transaction(), Duplicate.class);
   }
 
+  /** Until the correction has lasted for a period, it equals a backward step at a valid floor. */
   @Test
-  @ExpectedFailure(message = "precedes the retained ids")
   void lowersFloorThatEarlierReleaseSetInTheSameStep() {
     long floorMillis = fixture.wallMillis + Duration.ofDays(5).toMillis();
     Request dropped = fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build();
     upgradeReplica(createEarlierSnapshot().setIdFloorMillis(floorMillis), Duration.ofDays(40));
 
     stepClocks(Duration.ofDays(-40));
-    runReplica(Duration.ofMinutes(1));
+    runReplica(Duration.ofHours(25));
+    runReplica(Duration.ofMinutes(61));
 
     assertLookup(
         fixture.createRequest().setIdTimestampMillis(fixture.wallMillis).build(), New.class);
@@ -146,7 +145,7 @@ class ProvisionalClockTest {
   }
 
   @Test
-  void searchesOnlyTheRunsOfTheLastDayOfEvents() {
+  void takesNoEventTimestampAsProofOfExpiry() {
     List<SavedIds> days = new ArrayList<>();
     for (int day = 0; day < 3; day++) {
       fixture.advanceClocks(Duration.ofHours(26));
@@ -155,8 +154,8 @@ class ProvisionalClockTest {
 
     upgradeReplica(createEarlierSnapshot(), Duration.ZERO);
 
-    assertLookup(days.get(0).transaction(), New.class);
-    assertLookup(days.get(1).transaction(), New.class);
+    assertLookup(days.get(0).transaction(), Undecided.class);
+    assertLookup(days.get(1).transaction(), Undecided.class);
     assertLookup(days.get(2).transaction(), Duplicate.class);
   }
 

@@ -3,20 +3,16 @@ package io.orgledger.internal.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.page.StateSettings;
-import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.requestid.RequestLookup.Duplicate;
 import io.orgledger.internal.requestid.RequestLookup.New;
 import io.orgledger.internal.requestid.RequestLookup.OutsideWindow;
-import io.orgledger.internal.requestid.RequestLookup.Undecided;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateFixture;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import java.time.Duration;
@@ -73,48 +69,13 @@ class ClusterClockTest {
   }
 
   @Test
-  void expiresIdAfterRollbackAndSecondUpgrade() {
-    Request request = saveRequestWithConfirmedRecentTime();
-
-    restartAfterTenDays(/* advancesClock= */ false);
-    assertLookup(request, Undecided.class);
-
-    fixture.runReplicas(Duration.ofHours(25));
-    assertLookup(request, New.class);
-  }
-
-  @Test
-  @ExpectedFailure(message = "Undecided")
-  void expiresIdIfMembersOfRollbackAreRetiredBeforeFirstReading() {
+  void keepsIdAfterStopOfUpgradedFleet() {
     Request request = saveRequestWithConfirmedRecentTime();
 
     stepClocks(Duration.ofDays(10));
     restartReplica();
 
-    assertLookup(request, Undecided.class);
-  }
-
-  @Test
-  void keepsIdAfterStopOfUpgradedFleet() {
-    Request request = saveRequestWithConfirmedRecentTime();
-
-    restartAfterTenDays(/* advancesClock= */ true);
-
     assertLookup(request, Duplicate.class);
-  }
-
-  @Test
-  void keepsIdIfSecondUpgradeIsDuringStep() {
-    Request request = saveRequestWithConfirmedRecentTime();
-
-    restartAfterTenDays(/* advancesClock= */ false);
-    flushAndReopen();
-    stepClocks(Duration.ofDays(-10));
-    fixture.runReplicas(Duration.ofHours(24));
-    flushAndReopen();
-
-    assertLookup(request, Duplicate.class);
-    assertLookup(createEvent(Duration.ZERO), New.class);
   }
 
   @Test
@@ -229,13 +190,13 @@ class ClusterClockTest {
     Request dropped = createEvent(Duration.ofSeconds(-4));
 
     openWithFloorInFuture();
+    fixture.runReplicas(Duration.ofMinutes(61));
 
     assertLookup(createEvent(Duration.ofSeconds(-1)), New.class);
     assertLookup(dropped, OutsideWindow.class);
   }
 
   @Test
-  @ExpectedFailure(message = "OutsideWindow")
   void refusesDroppedEventThatWasDatedAhead() {
     Request dropped = createEvent(Duration.ofMinutes(30));
 
@@ -265,16 +226,6 @@ class ClusterClockTest {
   private Request saveRequestWithConfirmedRecentTime() {
     fixture.runReplicas(Duration.ofHours(25));
     return saveRequest(fixture.createRequest().build());
-  }
-
-  /** {@code advancesClock} is the field of the last member before the restart. */
-  private void restartAfterTenDays(boolean advancesClock) {
-    MemberRecord member = MemberRecord.newBuilder().setAdvancesClock(advancesClock).build();
-    fixture.objects.put(
-        ObjectNames.MEMBER_PREFIX + "0000000000000000.1.YQ.YQ",
-        new Found(ObjectFormat.MEMBER.encode(member), "member"));
-    stepClocks(Duration.ofDays(10));
-    restartReplica();
   }
 
   private void openWithFloorInFuture() {

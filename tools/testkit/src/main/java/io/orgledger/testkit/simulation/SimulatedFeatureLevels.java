@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class SimulatedFeatureLevels {
   private final SimulatedWorld world;
   private final List<AtomicReference<FeatureLevel>> knownLevels = new ArrayList<>();
+  private FeatureLevel lowestLevel = FeatureLevel.LATEST;
   private int putCount;
 
   SimulatedFeatureLevels(SimulatedWorld world) {
@@ -33,15 +34,18 @@ public final class SimulatedFeatureLevels {
         : FeatureLevel.of(ObjectFormat.getVersion(stored.body()));
   }
 
-  /** Returns whether every process knows that the cluster has at least {@code minLevel}. */
+  /**
+   * Returns whether every process knows that the cluster has at least {@code minLevel}. A rise by a
+   * simulated process does not count, since it bounds no delay.
+   */
   public boolean isKnownToAll(FeatureLevel minLevel) {
-    return (world.getNanos() - riseNanos >= maxDelayNanos ? level : previousLevel)
-        .isAtLeast(minLevel);
+    return lowestLevel.isAtLeast(minLevel);
   }
 
   /** Sets the level of the cluster and of all processes. */
   public void setLevel(FeatureLevel level) {
     putLevel(level);
+    lowestLevel = level;
     knownLevels.forEach(known -> known.set(level));
   }
 
@@ -52,13 +56,12 @@ public final class SimulatedFeatureLevels {
   public void raiseLevel(Duration maxDelay) {
     world.traceEvent(() -> "the feature level rises to " + FeatureLevel.LATEST);
     putLevel(FeatureLevel.LATEST);
-    for (AtomicReference<FeatureLevel> known : knownLevels) {
-      if (maxDelay.isZero()) {
-        known.set(FeatureLevel.LATEST);
-      } else {
-        world.schedule(
-            world.getRandom().nextLong(maxDelay.toNanos()), () -> known.set(FeatureLevel.LATEST));
-      }
+    if (maxDelay.isZero()) {
+      setLevel(FeatureLevel.LATEST);
+    } else {
+      world.schedule(
+          maxDelay.toNanos(), () -> knownLevels.forEach(known -> known.set(FeatureLevel.LATEST)));
+      world.schedule(maxDelay.toNanos(), () -> lowestLevel = FeatureLevel.LATEST);
     }
   }
 

@@ -160,28 +160,6 @@ class DeletedHeadScenarioTest {
   }
 
   @Test
-  void trimsOnlyAfterEveryLiveMemberConfirmsSupport() {
-    SimulatedReplica a = scenario.startReplica("a");
-    saveLargeWrites(a, List.of(KEY, OTHER_KEY));
-    deleteHead();
-    a.getProcess().crash();
-    scenario
-        .world
-        .getNetwork()
-        .setDropFilter((source, target, message) -> message.getOwnership().getTrimSupported());
-    SimulatedReplica b = scenario.startReplica("b");
-    scenario.startReplica("c");
-    scenario.waitForLogState(a.getLogId(), LogState.LOG_STATE_SEALED);
-    long sealedSequence = scenario.audit.getRoot(a.getLogId()).getSequence();
-
-    scenario.world.runFor(Duration.ofMinutes(2));
-
-    assertThat(scenario.audit.getRoot(a.getLogId()).getSequence()).isEqualTo(sealedSequence);
-    scenario.world.getNetwork().setDropFilter((source, target, message) -> false);
-    assertErasureOfOtherKeyCompletes(b);
-  }
-
-  @Test
   void retriesTrimAfterFailedRead() {
     SimulatedReplica a = scenario.startReplica("a");
     saveLargeWrites(a, List.of(KEY, OTHER_KEY));

@@ -1,0 +1,176 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static io.orgledger.testkit.simulation.cluster.SimulatedRelease.HOLDING;
+import static io.orgledger.testkit.simulation.cluster.SimulatedRelease.PREVIOUS;
+import static io.orgledger.testkit.simulation.cluster.SimulatedRelease.RISING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.upgrade.FeatureLevelRise;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rise from level 2, beside replicas of the previous release. */
+class FeatureLevelScenarioTest {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(25);
+
+  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
+
+  FeatureLevelScenarioTest() {
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    scenario.store.addObserver(new FeatureLevelAudit(scenario.store.getObjects(), scenario.audit));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PREVIOUS", "HOLDING"})
+  void risesOnlyAfterTheLastObstacleHasLeft(SimulatedRelease release) {
+    SimulatedReplica obstacle = startReplica("a", release);
+    SimulatedReplica b = startReplica("b", RISING);
+    scenario.saveWrites(b, 3);
+
+    scenario.world.runFor(Duration.ofMinutes(1));
+    assertThat(scenario.world.getFeatureLevels().getLevel()).isEqualTo(FeatureLevel.LEVEL_2);
+
+    obstacle.drain(Duration.ofSeconds(5));
+    waitForLevel3(b);
+    scenario.saveWrites(b, 3);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(6);
+  }
+
+  @Test
+  void stopsPreviousReleaseThatWasPausedDuringTheRise() {
+    SimulatedReplica paused = startReplica("a", PREVIOUS);
+    SimulatedReplica b = startReplica("b", RISING);
+    scenario.saveWrites(paused, 3);
+    paused.getProcess().pause();
+
+    waitForLevel3(b);
+    scenario.saveWrites(b, 3);
+    long logId = b.getLogId();
+    paused.getProcess().resume();
+
+    scenario.world.waitUntil(() -> !paused.getProcess().isAlive(), Duration.ofMinutes(1));
+    scenario.saveWrites(b, 1);
+    assertThat(b.getLogId()).isEqualTo(logId);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(7);
+  }
+
+  @Test
+  void fencesPreviousReleaseThatJoinsAfterTheRise() {
+    SimulatedReplica b = startReplica("b", RISING);
+    waitForLevel3(b);
+    scenario.saveWrites(b, 3);
+    long logId = b.getLogId();
+
+    scenario.cluster.setReleaseSampler(() -> PREVIOUS);
+    SimulatedReplica late = scenario.cluster.startReplica("a", "a");
+
+    scenario.world.waitUntil(() -> !late.getProcess().isAlive(), Duration.ofMinutes(2));
+    scenario.saveWrites(b, 1);
+    assertThat(b.getLogId()).isEqualTo(logId);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(4);
+  }
+
+  @Test
+  void finishesTheFenceOfARiseWhoseProcessCrashed() {
+    SimulatedReplica previous = startReplica("a", PREVIOUS);
+    SimulatedReplica b = startReplica("b", HOLDING);
+    SimulatedProcess migrate = scenario.world.startProcess("migrate");
+    new FeatureLevelRise(new StoreClient(migrate.getStore(), migrate, () -> true))
+        .updateRecord(FeatureLevelRise::raiseLevel, () -> {});
+    scenario.waitUntil(this::isRisePending);
+    migrate.crash();
+
+    scenario.world.waitUntil(
+        () -> !isRisePending() && !previous.getProcess().isAlive(), POLL_TIMEOUT);
+
+    scenario.saveWrites(b, 1);
+    assertThat(b.getMetric("feature_level") - b.getMetric("feature_level_")).isEqualTo(3);
+  }
+
+  @Test
+  void keepsTheFrameVersionAfterACrash() {
+    moveKeyToLateReplica(/* isPlanned= */ false);
+  }
+
+  @Test
+  void keepsTheFrameVersionInAPlannedHandoff() {
+    moveKeyToLateReplica(/* isPlanned= */ true);
+  }
+
+  /** The key moves before the successor's next poll. */
+  private void moveKeyToLateReplica(boolean isPlanned) {
+    SimulatedReplica a = startReplica("a", HOLDING);
+    SimulatedReplica b = startReplica("b", HOLDING);
+    scenario.saveWrites(a, 1);
+    scenario.world.getFeatureLevels().raiseLevel(Duration.ofDays(365));
+    if (!isPlanned) {
+      scenario
+          .world
+          .getNetwork()
+          .setDropFilter((source, target, message) -> message.getFeatureLevel() != 0);
+    }
+    a.getProcess().getStore().reportFeatureLevel(FeatureLevel.LEVEL_3);
+    scenario.saveWrites(a, 1);
+
+    if (isPlanned) {
+      a.drain(Duration.ofSeconds(2));
+      scenario.waitUntil(() -> !a.getProcess().isAlive());
+    } else {
+      a.getProcess().crash();
+    }
+    scenario.saveWrites(b, 1);
+
+    assertThat(ObjectFormat.getVersion(scenario.store.getObjects().get(Scenario.HEAD_NAME).body()))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void sendsPreviousReleaseNoOwnershipMessageOfLevel3() {
+    SimulatedReplica previous = startReplica("a", PREVIOUS);
+    SimulatedReplica b = startReplica("b", HOLDING);
+    scenario.saveWrites(b, 1);
+    scenario.world.getFeatureLevels().raiseLevel(Duration.ZERO);
+
+    scenario.waitForResponse(scenario.submitWrite(b));
+
+    scenario.world.waitUntil(
+        () -> !previous.getProcess().isAlive() && b.isReady(), Duration.ofMinutes(1));
+    scenario.saveWrites(b, 1);
+    assertThat(scenario.getHead().getLogId()).isEqualTo(b.getLogId());
+  }
+
+  private SimulatedReplica startReplica(String name, SimulatedRelease release) {
+    scenario.cluster.setReleaseSampler(() -> release);
+    return scenario.startReplica(name);
+  }
+
+  private void waitForLevel3(SimulatedReplica replica) {
+    scenario.world.waitUntil(
+        () ->
+            replica.getProcess().getStore().getFeatureLevel() == FeatureLevel.LEVEL_3
+                && !isRisePending(),
+        POLL_TIMEOUT);
+  }
+
+  private boolean isRisePending() {
+    try {
+      ByteString frame = scenario.store.getObjects().get(ObjectNames.CLUSTER).body();
+      return ObjectFormat.CLUSTER
+          .decode("cluster", frame, ClusterRecord.parser())
+          .getUpgradePending();
+    } catch (CorruptObjectException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
