@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,13 @@ import org.jspecify.annotations.Nullable;
  * end.
  */
 final class DueTable<T extends MessageLite> {
-  static final TimeIndex<StoredTimer> TIMER_QUEUE =
-      new TimeIndex<>(StoredNames.TIMER_QUEUE_PREFIX, StoredTimer::getNextAttemptMillis);
 
   static final DueTable<StoredTimer> TIMERS =
       new DueTable<>(
           "timer id",
           StoredNames.TIMER_PREFIX,
           StoredTimer.parser(),
-          timer -> List.of(TIMER_QUEUE),
+          timer -> List.of(TimerQueues.getQueue(timer)),
           new TimeIndex<>(StoredNames.TIMER_DELAY_PREFIX, StoredTimer::getDelayStartMillis));
 
   static final DueTable<StoredOutboxEntry> OUTBOX =
@@ -107,8 +106,13 @@ final class DueTable<T extends MessageLite> {
 
   /** Returns the record at {@code position} of {@code index}. */
   T getIndexed(EntryOverlay overlay, TimeIndex<T> index, Position position) {
+    return getIndexed(overlay, index.millisGetter(), position);
+  }
+
+  /** Returns the record at {@code position}, whose time must be that of {@code millisGetter}. */
+  T getIndexed(EntryOverlay overlay, ToLongFunction<T> millisGetter, Position position) {
     T record = find(overlay, position.id());
-    if (record == null || index.getMillis(record) != position.millis()) {
+    if (record == null || millisGetter.applyAsLong(record) != position.millis()) {
       throw createCorruption("is indexed at " + position.millis() + " ms, but has no such record");
     }
     return record;

@@ -75,6 +75,15 @@ final class DueWorkRunner {
       }
       awaitsPermit = true;
     }
+    if (timer != null && selection.missingRank() != 0) {
+      transaction.setStoredTimer(
+          timer.id(),
+          TimerQueues.getTimer(overlay, timer).toBuilder()
+              .setQueueRank(selection.missingRank())
+              .build());
+      transaction.applyBookkeeping();
+      return createSavedOutcome(round, state, null);
+    }
     if (timer != null && timers.canFire(transaction, timer)) {
       return timers.fire(transaction, timer, selection.mayWait(), pins)
           ? createSavedOutcome(round, state, null)

@@ -367,8 +367,7 @@ class StateTransaction extends StateReader implements Transaction {
   final @Nullable Position findEarliestTimer() {
     long dueMillis = state.getNextDueMillis();
     long floorMillis = dueMillis == OperationRunner.PAUSED_DUE_MILLIS ? 0 : dueMillis;
-    return DueTable.TIMER_QUEUE.findFirstFrom(
-        overlay, Math.min(floorMillis, earliestSetTimerMillis));
+    return TimerQueues.findFirstFrom(overlay, Math.min(floorMillis, earliestSetTimerMillis));
   }
 
   /** Returns the key's earliest due time after this transaction, or 0. May miss a page. */

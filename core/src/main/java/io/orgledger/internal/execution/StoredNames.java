@@ -31,6 +31,7 @@ final class StoredNames {
   static final String TIMER_DELAY_PREFIX = "\0e";
   static final String OUTBOX_DELAY_PREFIX = "\0f";
   static final String OUTBOX_QUEUE_PREFIX = "\0g";
+  static final String RANKED_TIMER_QUEUE_PREFIX = "\0h";
   static final String OUTBOX_PREFIX = "\0o";
   static final String OUTBOX_MESSAGE_PREFIX = "\0p";
   static final String TIMER_INPUT_PREFIX = "\0s";

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.api.Empty;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -114,7 +113,6 @@ class JobOrderTest {
   }
 
   @Test
-  @ExpectedFailure(message = "total of the invoice")
   void ordersMoreThanAThousandJobsOfOneMillisecond() {
     long dueMillis = parseTime("01-20T11:05").toEpochMilli() + 999;
     fixture.advanceTo("01-20T12:00");
