@@ -99,11 +99,7 @@ public final class EngineFactory {
             timeSource,
             memory,
             execution.withFeatureLevel(store::getFeatureLevel));
-    var engine =
-        new ReplicaNode(
-            scheduler, store, timeSource, membership, runner, metrics, settings, memory);
-    runner.setSubmitter(engine::submit);
-
-    return engine;
+    return new ReplicaNode(
+        scheduler, store, timeSource, membership, runner, metrics, settings, memory);
   }
 }

@@ -97,11 +97,6 @@ public final class ApplicationRunner implements OperationRunner {
             dispatcher);
   }
 
-  /** Sets the path by which the answers of outbox handlers are saved, before any timer fires. */
-  public void setSubmitter(Submitter submitter) {
-    dispatcher.setSubmitter(submitter);
-  }
-
   @Override
   public TimeInterval readTime() {
     return timeSource.readTime();
@@ -139,9 +134,10 @@ public final class ApplicationRunner implements OperationRunner {
   }
 
   @Override
-  public Outcome fireTimer(String key, long round, KeyState state, PagePins pins) {
+  public Outcome fireTimer(
+      String key, long round, KeyState state, PagePins pins, Submitter submitter) {
     try {
-      return dueWork.fireEarliest(key, round, state, pins);
+      return dueWork.fireEarliest(key, round, state, pins, submitter);
     } catch (PageMissException e) {
       return Outcomes.PAGE_MISS;
     } catch (RejectedException e) {

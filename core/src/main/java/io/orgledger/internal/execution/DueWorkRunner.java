@@ -42,7 +42,7 @@ final class DueWorkRunner {
     this.dispatcher = dispatcher;
   }
 
-  Outcome fireEarliest(String key, long round, KeyState state, PagePins pins) {
+  Outcome fireEarliest(String key, long round, KeyState state, PagePins pins, Submitter submitter) {
     TimeInterval time = timeSource.readTime();
     if (!time.isBounded()) {
       return createIdleOutcome(round, state);
@@ -70,7 +70,7 @@ final class DueWorkRunner {
       StoredOutboxEntry entry =
           front.selectEntry(DueTable.OUTBOX.getIndexed(overlay, front.getQueue(), due));
       if (dispatcher.requestGrant(key, entry)) {
-        Runnable afterSave = startAttempt(transaction, due.id(), entry, round);
+        Runnable afterSave = startAttempt(transaction, due.id(), entry, round, submitter);
         return createSavedOutcome(round, state, afterSave);
       }
       awaitsPermit = true;
@@ -113,13 +113,17 @@ final class DueWorkRunner {
 
   /** Returns the action that calls the handler, or null if the write starts no attempt. */
   private @Nullable Runnable startAttempt(
-      StateTransaction transaction, String id, StoredOutboxEntry entry, long round) {
+      StateTransaction transaction,
+      String id,
+      StoredOutboxEntry entry,
+      long round,
+      Submitter submitter) {
     OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, id, entry, round);
     if (attempt == null) {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;
     }
-    return dispatcher.reserve(attempt);
+    return dispatcher.reserve(attempt, submitter);
   }
 
   private static Completed createSavedOutcome(

@@ -21,8 +21,10 @@ public interface OperationRunner {
   /**
    * Fires the earliest timer, which is due, as one write with status SAVED. UNAVAILABLE means that
    * no timer can fire now, and REJECTED that the stored timers are damaged.
+   *
+   * @param submitter saves the outcome of an outbox attempt that this write starts
    */
-  Outcome fireTimer(String key, long round, KeyState state, PagePins pins);
+  Outcome fireTimer(String key, long round, KeyState state, PagePins pins, Submitter submitter);
 
   /** Returns the time by which timers are due. It may jump in either direction. */
   TimeInterval readTime();

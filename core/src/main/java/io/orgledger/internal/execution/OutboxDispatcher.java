@@ -71,7 +71,6 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   /** The answers that are being resubmitted, without the number of their attempt. */
   private final Set<UnsavedAnswer> unsavedAnswers = new HashSet<>();
 
-  private @Nullable Submitter submitter;
   private int pendingReportCount;
   private boolean stopped;
 
@@ -93,10 +92,6 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     failureCount = metrics.getCounter("outbox_failures_total");
     completionCount = metrics.getCounter("outbox_completions_total");
     metrics.setGauge("outbox_attempts_in_flight", attempts::size);
-  }
-
-  void setSubmitter(Submitter submitter) {
-    this.submitter = submitter;
   }
 
   /**
@@ -154,24 +149,12 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
    * Uses the key's grant, and returns the action that starts {@code attempt}. The timeout runs from
    * now, so the permit is freed even if the write is never saved.
    */
-  Runnable reserve(Attempt attempt) {
+  Runnable reserve(Attempt attempt, Submitter submitter) {
     var inFlight =
         new AttemptInFlight(
-            attempt, requireNonNull(lanesByOutbox.get(attempt.entry().getOutbox())));
+            attempt, requireNonNull(lanesByOutbox.get(attempt.entry().getOutbox())), submitter);
     attempts.add(inFlight);
     return inFlight::start;
-  }
-
-  private void submitRequest(Request request, Consumer<Response> callback) {
-    pendingReportCount++;
-    requireNonNull(submitter, "setSubmitter was not called")
-        .submit(
-            request,
-            REPORT_TIMEOUT_NANOS,
-            response -> {
-              pendingReportCount--;
-              callback.accept(response);
-            });
   }
 
   private static boolean isSaved(Response response) {
@@ -181,6 +164,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   private final class AttemptInFlight {
     private final Attempt attempt;
+    private final Submitter submitter;
     private final Executor handlerExecutor;
     private final Runnable permitRelease;
     private final Duration timeout;
@@ -196,8 +180,9 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     /** Volatile, so that a handler task that waited past the timeout is skipped. */
     private volatile boolean released;
 
-    AttemptInFlight(Attempt attempt, Lane lane) {
+    AttemptInFlight(Attempt attempt, Lane lane, Submitter submitter) {
       this.attempt = attempt;
+      this.submitter = submitter;
       handlerExecutor = lane.executor;
       permitRelease = lane.permits.takePermit(attempt.key());
       timeout = attempt.binding().outbox().retryPolicy().attemptTimeout();
@@ -357,6 +342,17 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       RandomGenerator random = scheduler.getRandom();
       var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
       return Messages.encodeWrite(Write.of(attempt.key(), requestId, command, report));
+    }
+
+    private void submitRequest(Request request, Consumer<Response> callback) {
+      pendingReportCount++;
+      submitter.submit(
+          request,
+          REPORT_TIMEOUT_NANOS,
+          response -> {
+            pendingReportCount--;
+            callback.accept(response);
+          });
     }
 
     private void submitReport(AttemptReport report) {

@@ -112,7 +112,7 @@ final class Checkpointer {
     limiter = new ConcurrencyLimiter<>(scheduler, MAX_CONCURRENCY, this::loadAndStartCheckpoint);
     permits = new CheckpointPermits(limiter, loader.getStoreHealth(), memory, log.getLifetime());
     metrics.setGauge("checkpoint_slots_used", limiter::getRunningCount);
-    loader.setCarriedWritesListener(this::forceCheckpoint);
+
     checkpointCount = metrics.getCounter("checkpoints_total");
     lastScanNanos = scheduler.getNanos();
     lastLogScanNanos = lastScanNanos;

@@ -121,7 +121,16 @@ public final class KeyTable {
     evictor = new StateEvictor(keys.getKeys(), settings, memory, backlog, metrics);
     var loader =
         new StateLoader(
-            scheduler, log, headReads, stateStore, router, evictor, backlog, corruption, metrics);
+            scheduler,
+            log,
+            headReads,
+            stateStore,
+            router,
+            evictor,
+            backlog,
+            corruption,
+            metrics,
+            this::onCarriedWritesLoaded);
     checkpointer =
         new Checkpointer(
             scheduler,
@@ -159,6 +168,7 @@ public final class KeyTable {
             lifetime,
             postStallBarrier,
             runner,
+            router::submit,
             committer,
             loader,
             checkpointer,
@@ -354,6 +364,10 @@ public final class KeyTable {
         .limit(BUSIEST_KEY_COUNT)
         .forEach(held -> counts.put(held.getKey(), held.getRequestCount()));
     return counts;
+  }
+
+  private void onCarriedWritesLoaded(HeldKey held) {
+    checkpointer.forceCheckpoint(held);
   }
 
   private void onWrite(HeldKey held, long nowNanos) {

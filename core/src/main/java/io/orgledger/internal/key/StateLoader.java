@@ -43,7 +43,7 @@ final class StateLoader {
   private final LogBacklog backlog;
   private final CorruptionReporter corruption;
   private final Metrics.Counter loadCount;
-  private Consumer<HeldKey> onCarriedWritesLoaded = held -> {};
+  private final Consumer<HeldKey> onCarriedWritesLoaded;
 
   StateLoader(
       Scheduler scheduler,
@@ -54,7 +54,9 @@ final class StateLoader {
       StateEvictor evictor,
       LogBacklog backlog,
       CorruptionReporter corruption,
-      Metrics metrics) {
+      Metrics metrics,
+      Consumer<HeldKey> onCarriedWritesLoaded) {
+    this.onCarriedWritesLoaded = onCarriedWritesLoaded;
     this.scheduler = scheduler;
     this.log = log;
     this.headReads = headReads;
@@ -64,10 +66,6 @@ final class StateLoader {
     this.backlog = backlog;
     this.corruption = corruption;
     loadCount = metrics.getCounter("state_loads_total");
-  }
-
-  void setCarriedWritesListener(Consumer<HeldKey> listener) {
-    onCarriedWritesLoaded = listener;
   }
 
   /** Loads the pages that a run has missed; {@code callback} gets the failure, if there is one. */

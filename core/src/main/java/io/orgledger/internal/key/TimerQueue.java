@@ -13,6 +13,7 @@ import io.orgledger.internal.execution.Delays;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.execution.Submitter;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.WriteRefusedException;
 import io.orgledger.internal.proto.Response.Status;
@@ -75,6 +76,7 @@ final class TimerQueue {
   private final Lifetime lifetime;
   private final PostStallBarrier postStallBarrier;
   private final OperationRunner runner;
+  private final Submitter submitter;
   private final OutcomeCommitter committer;
   private final StateLoader loader;
   private final Checkpointer checkpointer;
@@ -122,6 +124,7 @@ final class TimerQueue {
       Lifetime lifetime,
       PostStallBarrier postStallBarrier,
       OperationRunner runner,
+      Submitter submitter,
       OutcomeCommitter committer,
       StateLoader loader,
       Checkpointer checkpointer,
@@ -132,6 +135,7 @@ final class TimerQueue {
     this.lifetime = lifetime;
     this.postStallBarrier = postStallBarrier;
     this.runner = runner;
+    this.submitter = submitter;
     this.committer = committer;
     this.loader = loader;
     this.checkpointer = checkpointer;
@@ -446,7 +450,7 @@ final class TimerQueue {
   /** Returns null if the write is too large for the log's backlog now. */
   private @Nullable Outcome tryRunFiring(HeldKey held, KeyState state, PagePins pins) {
     try {
-      return runner.fireTimer(held.getKey(), held.getRound(), state, pins);
+      return runner.fireTimer(held.getKey(), held.getRound(), state, pins, submitter);
     } catch (WriteRefusedException e) {
       return null;
     }

@@ -124,11 +124,13 @@ final class RunnerFixture implements Scheduler {
             new TimeSource(this, () -> storeClockMillis),
             memory,
             settings);
-    Response unavailable =
-        Response.newBuilder().setStatus(Response.Status.STATUS_UNAVAILABLE).build();
-    runner.setSubmitter(
-        (request, timeoutNanos, callback) ->
-            callback.accept(isCutOff ? unavailable : run(request)));
+  }
+
+  private void submitReport(Request request, long timeoutNanos, Consumer<Response> callback) {
+    callback.accept(
+        isCutOff
+            ? Response.newBuilder().setStatus(Response.Status.STATUS_UNAVAILABLE).build()
+            : run(request));
   }
 
   Response run(Request request) {
@@ -167,7 +169,7 @@ final class RunnerFixture implements Scheduler {
   }
 
   Outcome tryFireTimer() {
-    return runToCompletion(pins -> runner.fireTimer(KEY, ROUND, state, pins));
+    return runToCompletion(pins -> runner.fireTimer(KEY, ROUND, state, pins, this::submitReport));
   }
 
   /** Fires and saves what is due, as the engine does, and returns the number of writes. */
