@@ -56,7 +56,9 @@ final class RequestRunner {
     try {
       lookup = state.findRequest(request, nowMillis, pins);
       if (lookup instanceof RequestLookup.OutsideWindow && time.getWidthMillis() > 0) {
-        nowMillis = time.latestMillis();
+        // If any time of the interval has the timestamp in its window, the nearest one does.
+        nowMillis =
+            Math.max(nowMillis, Math.min(request.getIdTimestampMillis(), time.latestMillis()));
         lookup = state.findRequest(request, nowMillis, pins);
       }
     } catch (PageMissException e) {
@@ -118,13 +120,13 @@ final class RequestRunner {
           "the id was saved over 24 hours ago by the holder's or an exporter's time, which the cluster's clock has not confirmed yet");
     }
     if (lookup instanceof RequestLookup.OutsideWindow outside
-        && wasInWindowBeforeJump(state, request, pins)) {
+        && (!time.isBounded() || wasInWindowBeforeJump(state, request, pins))) {
       return Outcomes.createError(
           Status.STATUS_UNAVAILABLE,
           round,
           state,
           ErrorCodes.UNAVAILABLE,
-          outside.reason() + ", but the clocks have just jumped");
+          outside.reason() + ", but the clocks disagree or have just jumped");
     }
     if (lookup instanceof RequestLookup.OutsideWindow outside) {
       throw new RejectedException(

@@ -44,7 +44,7 @@ public final class TimeSource {
 
   // An offset is a clock's epoch time minus the monotonic time. It changes only in a step.
   private long storeOffsetMillis = NEVER;
-  private long agreedOffsetMillis = NEVER;
+  private long hostOffsetMillis = NEVER;
   private long offsetBeforeJumpMillis;
 
   // Monotonic times.
@@ -94,16 +94,15 @@ public final class TimeSource {
     recordDate(dateMillis, monotonicMillis);
     long storeMillis = storeOffsetMillis + monotonicMillis;
     recordSkew(storeMillis - hostMillis, monotonicMillis);
-    boolean isAfterGap = monotonicMillis < gapEndMillis;
     long widthMillis = Math.abs(storeMillis - hostMillis);
-    if (widthMillis <= TOLERANCE_MILLIS) {
-      recordAgreedOffset(hostMillis - monotonicMillis, monotonicMillis);
-      return new TimeInterval(hostMillis, hostMillis, !isAfterGap);
+    boolean isBounded = monotonicMillis >= gapEndMillis && widthMillis <= maxSkewMillis;
+    if (isBounded) {
+      recordHostOffset(hostMillis - monotonicMillis, monotonicMillis);
     }
-    return new TimeInterval(
-        Math.min(hostMillis, storeMillis),
-        Math.max(hostMillis, storeMillis),
-        !isAfterGap && widthMillis <= maxSkewMillis);
+    return widthMillis <= TOLERANCE_MILLIS
+        ? new TimeInterval(hostMillis, hostMillis, isBounded)
+        : new TimeInterval(
+            Math.min(hostMillis, storeMillis), Math.max(hostMillis, storeMillis), isBounded);
   }
 
   /** Returns the store's time minus the host's at the latest reading, or 0. Thread-safe. */
@@ -116,7 +115,10 @@ public final class TimeSource {
     return storeClock.getAsLong();
   }
 
-  /** Returns what the time would be without a jump of both clocks in the last minute, if any. */
+  /**
+   * Returns what the time would be without the last minute's jump of a bounded time, if there was
+   * one.
+   */
   public OptionalLong findTimeBeforeJump() {
     long monotonicMillis = NANOSECONDS.toMillis(scheduler.getNanos());
     return monotonicMillis < recentJumpEndMillis
@@ -154,12 +156,11 @@ public final class TimeSource {
     }
   }
 
-  private void recordAgreedOffset(long offsetMillis, long monotonicMillis) {
-    if (agreedOffsetMillis != NEVER
-        && Math.abs(offsetMillis - agreedOffsetMillis) > TOLERANCE_MILLIS) {
-      offsetBeforeJumpMillis = agreedOffsetMillis;
+  private void recordHostOffset(long offsetMillis, long monotonicMillis) {
+    if (hostOffsetMillis != NEVER && Math.abs(offsetMillis - hostOffsetMillis) > TOLERANCE_MILLIS) {
+      offsetBeforeJumpMillis = hostOffsetMillis;
       recentJumpEndMillis = monotonicMillis + RECENT_JUMP_MILLIS;
     }
-    agreedOffsetMillis = offsetMillis;
+    hostOffsetMillis = offsetMillis;
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps of wall clocks, on keys with no traffic. */
@@ -145,6 +146,23 @@ class ClockStepScenarioTest {
     assertThat(scenario.sendWrite(holder, write).getStatus()).isEqualTo(Status.STATUS_UNAVAILABLE);
     scenario.world.advanceWallClocks(Duration.ofDays(-offsetDays));
     assertThat(scenario.sendWrite(holder, write).getStatus()).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-50, 50, STATUS_SAVED",
+    "50, -50, STATUS_SAVED",
+    "50, 60, STATUS_UNAVAILABLE",
+    "-50, -60, STATUS_UNAVAILABLE"
+  })
+  void rejectsNoCurrentEventWhileBothClocksAreWrongAndDisagree(
+      int wallDays, int storeDays, Status expected) {
+    scenario.saveWrites(holder, 1);
+    holder.getProcess().jumpClock(Duration.ofDays(wallDays));
+    scenario.store.jumpClock(Duration.ofDays(storeDays));
+
+    assertThat(scenario.sendWrite(holder, scenario.createWrite(KEY)).getStatus())
+        .isEqualTo(expected);
   }
 
   @Test
