@@ -83,10 +83,12 @@ public final class InMemoryCluster implements AutoCloseable {
   }
 
   /**
-   * Moves the wall clock of all replicas and the bucket forward. Returns once the due timers have
-   * fired and the due outbox attempts have started, or once they have made no progress for 5 s, as
-   * in a quarantine. Request ids expire 24 hours and 15 minutes after their write, or up to a day
-   * later on a key that is written meanwhile. Timeouts are not affected.
+   * Moves the wall clock of all replicas and the bucket forward. It stops at the due time of each
+   * outbox attempt on the way, so an entry is retried before its maximum age parks it; a stop
+   * follows the previous one by at least a second, and a sixteenth of the time advanced. Returns
+   * once the due timers have fired and the due outbox attempts have started, or once they have made
+   * no progress for 5 s, as in a quarantine. Request ids expire 24 hours and 15 minutes after their
+   * write, or up to a day later on a key that is written meanwhile. Timeouts are not affected.
    */
   public void advanceClock(Duration duration) {
     createClockAdvancer().advanceClock(Arguments.checkNotNegative("duration", duration).toMillis());

@@ -10,7 +10,6 @@ import static io.orgledger.api.Counters.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Outbox.Delivery;
-import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -98,7 +97,6 @@ class ScheduledWorkTest {
   }
 
   @Test
-  @ExpectedFailure(message = "attempts after the step")
   void advanceClockRepeatsAttemptOfKilledReplicaBeforeParking() {
     List<Delivery<Long>> deliveries = new CopyOnWriteArrayList<>();
     Application application =

@@ -7,12 +7,19 @@ import io.orgledger.internal.direct.KeySchedule;
 import io.orgledger.internal.direct.StoreWorkers;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Advances the clock of an in-memory cluster, and waits for the effects. */
 public final class ClockAdvancer {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  private static final long MIN_STEP_MILLIS = 1_000;
+
+  /** Each step is at least this fraction of the earlier ones, so that 30 days take under 200. */
+  private static final int MIN_STEP_DIVISOR = 16;
 
   private final InMemoryEnvironment environment;
   private final StoreWorkers store;
@@ -34,19 +41,52 @@ public final class ClockAdvancer {
     readKeys().stream().filter(KeySchedule::hasHolder).forEach(this::requestHolder);
     // The 24 hours of an id count from its flush, and end at a checkpoint.
     flushIds();
+    long remainingMillis = millis;
+    while (remainingMillis > 0) {
+      long stepMillis =
+          Math.min(
+              remainingMillis,
+              Math.max(
+                  findRetryDelayMillis(),
+                  Math.max(MIN_STEP_MILLIS, (millis - remainingMillis) / MIN_STEP_DIVISOR)));
+      environment.advanceClock(stepMillis);
+      remainingMillis -= stepMillis;
+    }
+    flushIds();
+    waitForDueWork(KeySchedule::nextDueMillis);
+  }
+
+  /**
+   * Starts the due outbox attempts, and returns the time to the next. One longer step could park an
+   * entry without the retries of its maximum age. Returns {@link Long#MAX_VALUE} if there is none,
+   * or if the attempts make no progress.
+   */
+  private long findRetryDelayMillis() {
+    boolean hasProgress = waitForDueWork(KeySchedule::nextAttemptMillis);
     // The step would end an attempt whose handler is not called yet, and could park its entry.
     for (EmbeddedReplica replica : replicas) {
       waitUntilEmpty(
-          () -> replica.inspect(running -> running.engine.listKeysAwaitingHandler()).join());
+          () -> inspectKeys(replica, running -> running.engine.listKeysAwaitingHandler()));
     }
-    environment.advanceClock(millis);
-    long targetMillis = environment.getWallMillis();
-    flushIds();
-    waitUntilEmpty(
+    long nowMillis = environment.getWallMillis();
+    return readKeys().stream()
+        .filter(key -> hasProgress && key.nextAttemptMillis() != 0)
+        .mapToLong(key -> key.nextAttemptMillis() - nowMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns whether all work that is due by {@code dueMillisGetter} has run. */
+  private boolean waitForDueWork(ToLongFunction<KeySchedule> dueMillisGetter) {
+    long nowMillis = environment.getWallMillis();
+    return waitUntilEmpty(
         () -> {
           List<KeySchedule> dueKeys =
               readKeys().stream()
-                  .filter(key -> key.nextDueMillis() != 0 && key.nextDueMillis() <= targetMillis)
+                  .filter(
+                      key ->
+                          dueMillisGetter.applyAsLong(key) != 0
+                              && dueMillisGetter.applyAsLong(key) <= nowMillis)
                   .toList();
           dueKeys.stream().filter(key -> !key.hasHolder()).forEach(this::requestHolder);
           return dueKeys;
@@ -64,13 +104,22 @@ public final class ClockAdvancer {
   private void flushIds() {
     for (EmbeddedReplica replica : replicas) {
       Supplier<List<String>> pendingKeys =
-          replica.inspect(running -> running.engine.flushIds()).join();
-      waitUntilEmpty(() -> replica.inspect(running -> pendingKeys.get()).join());
+          replica
+              .inspect(running -> running.engine.flushIds())
+              .exceptionally(stalled -> List::of)
+              .join();
+      waitUntilEmpty(() -> inspectKeys(replica, running -> pendingKeys.get()));
     }
   }
 
-  /** Returns early if {@code pendingWork} stays unchanged for the timeout. */
-  private static void waitUntilEmpty(Supplier<List<?>> pendingWork) {
+  /** A timer may stall the replica after any step, and the replica then has no work to wait for. */
+  private static List<String> inspectKeys(
+      EmbeddedReplica replica, Function<RunningReplica, List<String>> reader) {
+    return replica.inspect(reader).exceptionally(stalled -> List.of()).join();
+  }
+
+  /** Returns false if {@code pendingWork} stays unchanged for the timeout. */
+  private static boolean waitUntilEmpty(Supplier<List<?>> pendingWork) {
     List<?> previous = List.of();
     long progressNanos = 0;
     for (List<?> pending = pendingWork.get(); !pending.isEmpty(); pending = pendingWork.get()) {
@@ -78,9 +127,10 @@ public final class ClockAdvancer {
         previous = pending;
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT_NANOS) {
-        return;
+        return false;
       }
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
+    return true;
   }
 }

@@ -49,6 +49,16 @@ public class StateReader implements StateView {
     entries = new EntryTable(overlay);
   }
 
+  /** Returns the epoch time of the next outbox attempt of any namespace, or 0 if there is none. */
+  public final long findNextAttemptMillis() {
+    return isPaused()
+        ? 0
+        : OutboxQueues.listFronts(overlay).stream()
+            .mapToLong(front -> front.position().millis())
+            .min()
+            .orElse(0);
+  }
+
   final long getNextDueMillis() {
     return state.getNextDueMillis();
   }

@@ -237,7 +237,9 @@ final class TimerQueue {
     long queuedMillis =
         queue.isEmpty() ? nowMillis + MAX_SLEEP_MILLIS : queue.first().queuedDueMillis;
     long dueMillis = hasWaitingKeys ? nowMillis : queuedMillis;
-    long sleepMillis = Math.max(TURN_MILLIS, Math.min(MAX_SLEEP_MILLIS, dueMillis - nowMillis));
+    // A test that advances the clock waits for the work of each step.
+    long maxSleepMillis = scheduler.hasSimulatedWallClock() ? TURN_MILLIS : MAX_SLEEP_MILLIS;
+    long sleepMillis = Math.max(TURN_MILLIS, Math.min(maxSleepMillis, dueMillis - nowMillis));
     if (nowMillis + sleepMillis < wakeMillis) {
       wakeMillis = nowMillis + sleepMillis;
       long expectedWakeNumber = ++wakeNumber;
