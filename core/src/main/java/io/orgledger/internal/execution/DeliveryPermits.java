@@ -87,6 +87,13 @@ final class DeliveryPermits {
     };
   }
 
+  /** Counts an answer that waits to be saved, even beyond the limit, so that attempts wait. */
+  MemoryBudget.Reservation reserveReport(int reportBytes) {
+    MemoryBudget.Reservation memory = account.createReservation();
+    memory.resize(reportBytes);
+    return memory;
+  }
+
   void cancelGrant(String key) {
     if (grantsByKey.containsKey(key)) {
       takePermit(key).run();

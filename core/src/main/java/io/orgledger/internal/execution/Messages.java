@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between the public types and the messages that travel to a key's holder. */
 public final class Messages {
+  static final String REPORT_COMMAND = "orgledger.outbox.report";
+
   private Messages() {}
 
   /** Encodes a write whose resends are answered as any other duplicate. */
@@ -74,9 +76,20 @@ public final class Messages {
     return Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES);
   }
 
+  /**
+   * Returns whether {@code request} has the outcome of an outbox attempt, which no caller can
+   * repeat.
+   */
+  public static boolean isAttemptReport(Request request) {
+    return request.getOperation().equals(REPORT_COMMAND);
+  }
+
   /** Returns the rejection of a request that is too large to be sent, or null. */
   public static @Nullable Response findSizeViolation(Request request) {
-    int inputBytes = request.getInput().size();
+    return findSizeViolation(request.getInput().size());
+  }
+
+  static @Nullable Response findSizeViolation(int inputBytes) {
     if (inputBytes <= Limits.MAX_INPUT_BYTES) {
       return null;
     }

@@ -12,6 +12,7 @@ import io.orgledger.api.Outbox;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Throwables;
@@ -165,7 +166,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private final class AttemptInFlight {
     private final Attempt attempt;
     private final Submitter submitter;
-    private final Executor handlerExecutor;
+    private final Lane lane;
     private final Runnable permitRelease;
     private final Duration timeout;
     private Scheduler.Cancellable timeoutTimer;
@@ -183,7 +184,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     AttemptInFlight(Attempt attempt, Lane lane, Submitter submitter) {
       this.attempt = attempt;
       this.submitter = submitter;
-      handlerExecutor = lane.executor;
+      this.lane = lane;
       permitRelease = lane.permits.takePermit(attempt.key());
       timeout = attempt.binding().outbox().retryPolicy().attemptTimeout();
       timeoutTimer = scheduler.schedule(timeout.toNanos(), this::expire);
@@ -198,7 +199,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
     private void submitHandlerTask() {
       started = true;
-      handlerExecutor.execute(this::callHandler);
+      lane.executor.execute(this::callHandler);
     }
 
     /** Reads both clocks, since the monotonic one stops while the machine is suspended. */
@@ -360,7 +361,8 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
           encodeRequest(
               transitions.reportCommand,
               isMessageOmitted ? report.toBuilder().clearMessage().build() : report);
-      Response violation = Messages.findSizeViolation(request);
+      // The message has passed its own limit, so only the answer counts as input.
+      Response violation = Messages.findSizeViolation(report.getAnswer().size());
       if (violation != null) {
         handleResponse(report, violation);
         return;
@@ -389,7 +391,13 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       } else if (report.hasMessage() && (isResubmitting || unsavedAnswers.add(answer))) {
         // If the entry is gone, no later attempt repeats this answer.
         isResubmitting = true;
-        scheduler.schedule(needsMessage ? 0 : RESUBMIT_DELAY_NANOS, () -> submitReport(report));
+        MemoryBudget.Reservation memory = lane.permits.reserveReport(report.getSerializedSize());
+        scheduler.schedule(
+            needsMessage ? 0 : RESUBMIT_DELAY_NANOS,
+            () -> {
+              memory.release();
+              submitReport(report);
+            });
         return;
       }
       if (isResubmitting) {

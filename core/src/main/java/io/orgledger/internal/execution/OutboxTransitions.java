@@ -1,7 +1,7 @@
 package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.CodedInputStream;
 import io.orgledger.api.Application.OutboxBinding;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -16,6 +16,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.AttemptReport;
 import io.orgledger.internal.proto.QuarantineEntry;
 import io.orgledger.internal.proto.StoredOutboxEntry;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ final class OutboxTransitions {
 
   /** Saves the outcome of an attempt, at whichever replica holds the key by then. */
   final Command<AttemptReport, Empty> reportCommand =
-      Command.of("orgledger.outbox.report", 1, REPORT_CODEC, Codec.EMPTY, this::applyReport);
+      Command.of(Messages.REPORT_COMMAND, 1, REPORT_CODEC, Codec.EMPTY, this::applyReport);
 
   /** Confirms there that a delayed attempt may still start. Its input has no outcome. */
   final Command<AttemptReport, Empty> renewCommand =
@@ -301,9 +302,12 @@ final class OutboxTransitions {
   }
 
   private static AttemptReport parseReport(byte[] bytes) {
+    // The message and the answer share the array, which halves the heap of a large report.
+    CodedInputStream input = Messages.wrapBytes(bytes).newCodedInput();
+    input.enableAliasing(true);
     try {
-      return AttemptReport.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
+      return AttemptReport.parseFrom(input);
+    } catch (IOException e) {
       throw new IllegalArgumentException(e);
     }
   }

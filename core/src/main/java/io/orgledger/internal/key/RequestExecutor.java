@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
@@ -76,9 +77,9 @@ final class RequestExecutor {
     if (!fairScheduler.tryStartRun(held, call, startNanos)) {
       return;
     }
-    if (call.isWrite()
-        && !checkpointer.admitsWrite(
-            held, call.request.getInput().size(), /* overheadBytes= */ 0)) {
+    // A report does not store its input. The pins admit what its completion writes.
+    int inputBytes = Messages.isAttemptReport(call.request) ? 0 : call.request.getInput().size();
+    if (call.isWrite() && !checkpointer.admitsWrite(held, inputBytes, /* overheadBytes= */ 0)) {
       router.refuseCall(call, ErrorResponses.LOG_FULL);
       return;
     }

@@ -3,6 +3,7 @@ package io.orgledger.internal.routing;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.base.QueueLimit;
+import io.orgledger.internal.execution.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -91,7 +92,10 @@ final class PendingCalls {
         && otherBytes > memory.getWorkLimitBytes() - memory.getReservedBytes()) {
       return false;
     }
-    if (!(isLarge ? largeItems : smallItems).tryAddBytes(byteCount)) {
+    if (isLarge && largeItems.getUsedBytes() == 0 && Messages.isAttemptReport(call.request)) {
+      // One large report always runs, since further attempts may hold all other memory.
+      largeItems.addBytes(byteCount);
+    } else if (!(isLarge ? largeItems : smallItems).tryAddBytes(byteCount)) {
       return false;
     }
     if (isLarge) {

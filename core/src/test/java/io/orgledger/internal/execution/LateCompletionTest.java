@@ -7,7 +7,6 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Transaction;
-import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +35,6 @@ class LateCompletionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "bytes of the late completion")
   void runsForACancelledMessageThatExceedsTheInputLimitWithItsAnswer() {
     assertThat(echoMessage(7_000_000, /* isCancelled= */ true).get(1))
         .as("bytes of the late completion")
