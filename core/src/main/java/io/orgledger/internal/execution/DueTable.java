@@ -62,6 +62,10 @@ final class DueTable<T extends MessageLite> {
     this.delayIndex = delayIndex;
   }
 
+  static StoredTimer getQueuedTimer(EntryOverlay overlay, Position position) {
+    return TIMERS.getIndexed(overlay, StoredTimer::getNextAttemptMillis, position);
+  }
+
   @Nullable T find(EntryOverlay overlay, String id) {
     ByteString value =
         overlay.get(recordPrefix + StoredNames.checkQualifiedName(idDescription, id));
@@ -110,7 +114,7 @@ final class DueTable<T extends MessageLite> {
   }
 
   /** Returns the record at {@code position}, whose time must be that of {@code millisGetter}. */
-  T getIndexed(EntryOverlay overlay, ToLongFunction<T> millisGetter, Position position) {
+  private T getIndexed(EntryOverlay overlay, ToLongFunction<T> millisGetter, Position position) {
     T record = find(overlay, position.id());
     if (record == null || millisGetter.applyAsLong(record) != position.millis()) {
       throw createCorruption("is indexed at " + position.millis() + " ms, but has no such record");

@@ -78,7 +78,7 @@ final class DueWorkRunner {
     if (timer != null && selection.missingRank() != 0) {
       transaction.setStoredTimer(
           timer.id(),
-          TimerQueues.getTimer(overlay, timer).toBuilder()
+          DueTable.getQueuedTimer(overlay, timer).toBuilder()
               .setQueueRank(selection.missingRank())
               .build());
       transaction.applyBookkeeping();

@@ -65,10 +65,6 @@ final class TimerQueues {
     return UNRANKED.listAfter(overlay, first, first.millis(), limit);
   }
 
-  static StoredTimer getTimer(EntryOverlay overlay, Position position) {
-    return DueTable.TIMERS.getIndexed(overlay, StoredTimer::getNextAttemptMillis, position);
-  }
-
   private static @Nullable Position removeRank(@Nullable Position ranked) {
     return ranked == null ? null : new Position(ranked.millis() >> RANK_BITS, ranked.id());
   }

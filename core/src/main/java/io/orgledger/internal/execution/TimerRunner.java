@@ -66,7 +66,7 @@ final class TimerRunner {
   boolean fire(
       StateTransaction transaction, TimeIndex.Position due, boolean mayWait, PagePins pins) {
     String id = due.id();
-    StoredTimer timer = TimerQueues.getTimer(transaction.overlay, due);
+    StoredTimer timer = DueTable.getQueuedTimer(transaction.overlay, due);
     var command = commands.find(timer.getCommand(), timer.getCommandVersion());
     String error;
     long maxBackoffMillis = MAX_UNSUPPORTED_BACKOFF_MILLIS;

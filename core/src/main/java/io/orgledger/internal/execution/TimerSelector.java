@@ -105,6 +105,6 @@ final class TimerSelector {
   }
 
   private static StoredTimer getTimer(StateTransaction transaction, Position position) {
-    return TimerQueues.getTimer(transaction.overlay, position);
+    return DueTable.getQueuedTimer(transaction.overlay, position);
   }
 }
