@@ -102,7 +102,8 @@ final class ReplicaOptions {
 
   @Option(
       names = "--commit-stream",
-      description = "Save writes through a stream that replicas share; cheaper in a fleet.")
+      hidden = true,
+      description = "Has no effect: the commit stream is always on.")
   boolean commitStreamEnabled;
 
   @Option(
@@ -156,7 +157,6 @@ final class ReplicaOptions {
             .setName(name)
             .setListenAddress(listenAddress)
             .setSingleHost(singleHost)
-            .setCommitStreamEnabled(commitStreamEnabled)
             .setZone(zone)
             .setFeatureLevelHeld(featureLevelHeld)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));

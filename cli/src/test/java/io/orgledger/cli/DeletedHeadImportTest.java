@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import io.orgledger.api.Replica;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.ledger.webhook.WebhookHandler;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -39,8 +37,7 @@ class DeletedHeadImportTest extends RestoreFixture {
   @ParameterizedTest
   @CsvSource({"false,false", "false,true", "true,false", "true,true"})
   void keepsWritesThatALogHas(boolean usesStream, boolean isSealed) throws Exception {
-    source.startReplica(
-        WebhookHandler.UNCONFIGURED, Replica.newBuilder().setCommitStreamEnabled(usesStream));
+    source.startReplica();
     writeAroundExport();
     int laterEventCount = LATER_EVENT_COUNT;
     while (usesStream && source.getMetric("stream_segments_total") < 3) {

@@ -60,7 +60,7 @@ public final class ReplicaBuilder {
   private Duration maxClockSkew = TimeSource.DEFAULT_MAX_SKEW;
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
-  private boolean commitStreamEnabled;
+
   private String zone = "";
   private LogSettings logSettings = LogSettings.DEFAULT;
   private OwnershipSettings ownershipSettings =
@@ -252,14 +252,12 @@ public final class ReplicaBuilder {
   }
 
   /**
-   * Sets whether this replica saves writes through a commit stream that a group of replicas shares.
-   * In a fleet that costs a fraction of the store requests, and lowers the p99 of writes
-   * (journal/decisions/commit/commit-stream.md). It is off by default until an independent check of
-   * the guarantees has passed with faults aimed at stream writers. Turn it on for four or more
-   * replicas whose bill is mostly root puts. Replicas with different values can share a bucket.
+   * Has no effect.
+   *
+   * @deprecated every replica uses the commit stream whenever its load and its peers allow it
    */
+  @Deprecated
   public ReplicaBuilder setCommitStreamEnabled(boolean commitStreamEnabled) {
-    this.commitStreamEnabled = commitStreamEnabled;
     return this;
   }
 
@@ -379,7 +377,7 @@ public final class ReplicaBuilder {
         featureLevelRiseDelay,
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(
-            logSettings.withStream(commitStreamEnabled ? StreamSettings.forZone(zone) : null),
+            logSettings.withStream(StreamSettings.forZone(zone)),
             ownershipSettings,
             StateSettings.DEFAULT.withCacheBytes(pageCacheBytes),
             memoryBudgetBytes));

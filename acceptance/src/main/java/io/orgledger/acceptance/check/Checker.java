@@ -67,7 +67,7 @@ public final class Checker {
     }
   }
 
-  /** Only the faults of a local run with a commit stream have {@code hits_stream_writer}. */
+  /** Only the faults of a local run have {@code hits_stream_writer}. */
   private void checkStreamCoverage(List<Call> calls) {
     List<Boolean> hits =
         calls.stream()

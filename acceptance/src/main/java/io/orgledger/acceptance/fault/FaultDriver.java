@@ -45,7 +45,7 @@ public final class FaultDriver {
   private final Recorder recorder;
   private final Random random;
 
-  /** Separate from {@code random}, so that a seed has the same faults with a commit stream. */
+  /** Separate from {@code random}, so that the faults of a seed do not depend on their targets. */
   private final Random streamRandom;
 
   public FaultDriver(LocalCluster cluster, Session session, Recorder recorder, long seed) {
@@ -72,10 +72,7 @@ public final class FaultDriver {
       List<Replica> replicas = new ArrayList<>(cluster.getReplicas());
       Collections.shuffle(replicas, random);
       long holdMillis = random.nextInt(6) == 0 ? LONG_HOLD_MILLIS : random.nextInt(500, 5000);
-      JsonNode details =
-          cluster.isCommitStreamEnabled()
-              ? Json.newObject("hits_stream_writer", targetStreamWriter(fault, replicas))
-              : Json.newObject();
+      JsonNode details = Json.newObject("hits_stream_writer", targetStreamWriter(fault, replicas));
       String description = fault + " " + replicas.get(0).name() + " " + holdMillis + " ms";
       Session.printProgress(description);
       long startMicros = recorder.getTimeMicros();

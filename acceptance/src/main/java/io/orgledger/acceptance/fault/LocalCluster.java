@@ -194,11 +194,6 @@ public final class LocalCluster implements AutoCloseable {
     return store;
   }
 
-  boolean isCommitStreamEnabled() {
-    return replicaFlags.contains("--commit-stream")
-        || replicaFlags.contains("--commit-stream=true");
-  }
-
   /** Returns the first of {@code candidates} whose metrics show an attached log. */
   Optional<Replica> findStreamWriter(List<Replica> candidates) {
     return candidates.stream().filter(this::isStreamWriter).findFirst();

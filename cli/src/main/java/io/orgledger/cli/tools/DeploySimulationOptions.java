@@ -86,8 +86,16 @@ final class DeploySimulationOptions {
       description = "Give the store the request rates of one S3 partition, and stragglers.")
   boolean s3LimitsEnabled;
 
-  @Option(names = "--commit-stream", description = "Turn the commit stream on.")
+  @Option(
+      names = "--commit-stream",
+      hidden = true,
+      description = "Has no effect: the commit stream is the default.")
   boolean commitStreamEnabled;
+
+  @Option(
+      names = "--roots-only",
+      description = "Let no replica attach to a commit stream, for comparison.")
+  boolean rootsOnly;
 
   private final List<Phase> phases = new ArrayList<>();
   private long startNanos;
@@ -103,7 +111,7 @@ final class DeploySimulationOptions {
                     keysPerReplica,
                     writesPerReplicaSecond,
                     maxViewDelay,
-                    commitStreamEnabled));
+                    /* commitStreamEnabled= */ !rootsOnly));
     int restarts =
         restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
     Flags.checkUsage(

@@ -247,7 +247,7 @@ final class KeyImport {
         batches -> new RootRegister(client).sealRoot(root, batches, "import", 0, swap -> loadKey());
     if (root.root().hasAttachment()) {
       new SlotStore(client)
-          .fenceSlots(root.root(), true, new SlotScan.Callback(putSeal, operation::failAsCorrupt));
+          .fenceSlots(root.root(), new SlotScan.Callback(putSeal, operation::failAsCorrupt));
     } else {
       putSeal.accept(List.of());
     }

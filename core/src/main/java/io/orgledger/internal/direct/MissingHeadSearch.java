@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class MissingHeadSearch {
   private static final int READ_CONCURRENCY = 32;
 
+  /** The read of an attached log takes several round trips, during which all logs gain keys. */
+  private static final int LOG_CONCURRENCY = 8;
+
   private final StoreOperation<List<String>> operation;
   private final StoreClient store;
   private final LongStream.Builder listedHashes = LongStream.builder();
@@ -32,6 +35,7 @@ final class MissingHeadSearch {
   /** The keys of the logs whose heads have been neither listed nor read. */
   private final Set<String> missingKeys = new TreeSet<>();
 
+  private int logReaderCount = LOG_CONCURRENCY;
   private int readerCount = READ_CONCURRENCY;
   private long[] sortedHeadHashes = {};
 
@@ -110,11 +114,22 @@ final class MissingHeadSearch {
 
   private void listLogs(long[] headHashes) {
     sortedHeadHashes = headHashes;
-    ListingSearch.listLogIds(store, logIds -> checkLogs(logIds.iterator()));
+    ListingSearch.listLogIds(
+        store,
+        logIds -> {
+          Iterator<Long> remainingLogIds = logIds.iterator();
+          for (int index = 0; index < LOG_CONCURRENCY; index++) {
+            checkLogs(remainingLogIds);
+          }
+        });
   }
 
   private void checkLogs(Iterator<Long> logIds) {
     if (!logIds.hasNext()) {
+      if (--logReaderCount > 0) {
+        return;
+      }
+
       // Reading heads between the logs would give each later log more new keys.
       Iterator<String> keys = List.copyOf(missingKeys).iterator();
       for (int index = 0; index < READ_CONCURRENCY; index++) {

@@ -1,7 +1,7 @@
 package io.orgledger.internal.key;
 
-import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.PurgeRequest;
@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drives the erasures of the held keys to completion, whether or not the keys get further writes. A
- * pending erasure is part of the key's saved state, so the next holder continues it. See
+ * pending erasure is part of the key's saved state, so the next holder continues it. After the
+ * completion it repeats the deletions, on the {@link SweepSchedule}. See
  * journal/decisions/commit/erasure.md.
  */
 final class Eraser {
@@ -27,6 +28,7 @@ final class Eraser {
 
   private final Checkpointer checkpointer;
   private final FleetPurger purger;
+  private final SweepSchedule sweeps;
   private final Metrics.Counter completionCount;
   private final Map<HeldKey, Entry> entries = new LinkedHashMap<>();
   private boolean purging;
@@ -44,14 +46,21 @@ final class Eraser {
     }
   }
 
-  Eraser(Lifetime lifetime, Checkpointer checkpointer, FleetPurger purger, Metrics metrics) {
+  Eraser(Scheduler scheduler, Checkpointer checkpointer, FleetPurger purger, Metrics metrics) {
     this.checkpointer = checkpointer;
     this.purger = purger;
+    sweeps = new SweepSchedule(scheduler);
     completionCount = metrics.getCounter("erasures_completed_total");
     metrics.setGauge("erasures_pending", entries::size);
   }
 
-  /** Starts work on the key's erasure, after a takeover or a write. */
+  /** Continues the work of the key's previous holder. */
+  void addKey(HeldKey held, KeyState state) {
+    sweeps.resumeSweeps(held, state.getCompletedErasure());
+    updateKey(held);
+  }
+
+  /** Starts work on the key's erasure, if one is pending. */
   void updateKey(HeldKey held) {
     KeyState state = held.getListing().getState();
     if (state != null && state.isErasurePending()) {
@@ -63,7 +72,7 @@ final class Eraser {
   private void trackErasure(HeldKey held, KeyState state) {
     Entry entry = entries.get(held);
     if (entry == null || entry.state != state) {
-      removeKey(held);
+      removeEntry(held);
       entry = new Entry(state);
       entries.put(held, entry);
     }
@@ -82,6 +91,11 @@ final class Eraser {
   }
 
   void removeKey(HeldKey held) {
+    removeEntry(held);
+    sweeps.removeKey(held);
+  }
+
+  private void removeEntry(HeldKey held) {
     Entry entry = entries.remove(held);
     if (entry != null) {
       reportCompletion(held, entry);
@@ -93,6 +107,7 @@ final class Eraser {
     if (version > entry.completedVersion) {
       entry.completedVersion = version;
       completionCount.increment();
+      sweeps.addCompletion(held, version);
       LOGGER.info(
           "key \"{}\": erasure complete before version {}",
           Text.escapeForLog(held.getKey()),
@@ -120,6 +135,11 @@ final class Eraser {
           }
         });
     checkpoints.forEach(checkpointer::forceCheckpoint);
+    if (!purging) {
+      sweeps
+          .takeDueSweeps(MAX_PURGED_KEY_COUNT - purges.size(), held -> !entries.containsKey(held))
+          .forEach((held, version) -> purges.put(held, new KeyState.PurgeLogs(version, () -> {})));
+    }
     if (!purges.isEmpty()) {
       purgeLogs(purges);
     }

@@ -146,7 +146,7 @@ public final class KeyTable {
             memory,
             metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
-    eraser = new Eraser(lifetime, checkpointer, purger, metrics);
+    eraser = new Eraser(scheduler, checkpointer, purger, metrics);
     var logScheduler = new ScopedScheduler(scheduler, lifetime);
     var expiredResults = new ExpiredResultRemover(logScheduler, loader, checkpointer);
     format1Erasures =
@@ -233,7 +233,7 @@ public final class KeyTable {
     if (state.needsFormat1ErasureSearch()) {
       format1Erasures.addKey(held);
     }
-    eraser.updateKey(held);
+    eraser.addKey(held, state);
     history.recordTakeover(event);
     return held;
   }

@@ -37,8 +37,7 @@ final class CommitPipeline {
   private final BatchAccumulator accumulator;
   private final ReadBarrier barrier;
 
-  /** Null if the commit stream is off. */
-  private final @Nullable StreamSender stream;
+  private final StreamSender stream;
 
   private final Queue<UnsavedBatch> unsavedBatches = new ArrayDeque<>();
   private final Metrics.Counter savedWriteCount;
@@ -173,13 +172,13 @@ final class CommitPipeline {
   }
 
   private boolean isStreaming() {
-    return stream != null && stream.isSending();
+    return stream.isSending();
   }
 
   private boolean needsRoot() {
     return !commitCallbacks.isEmpty()
         || (accumulator.hasNewRecords() && !isStreaming())
-        || (stream != null && stream.isRootDue());
+        || stream.isRootDue();
   }
 
   private void rescheduleRequests() {
@@ -188,8 +187,7 @@ final class CommitPipeline {
   }
 
   private void scheduleRequests() {
-    if (stream != null
-        && sendTimer == null
+    if (sendTimer == null
         && stream.isSending()
         && (accumulator.hasNewRecords() || barrier.needsRequest())) {
       sendTimer =
@@ -246,9 +244,7 @@ final class CommitPipeline {
     commitCallbacks = new ArrayList<>();
     Root.Builder builder = rootWriter.createNextRoot();
     List<String> droppedRuns = runSet.fillRoot(builder);
-    if (stream != null) {
-      stream.fillRoot(builder);
-    }
+    stream.fillRoot(builder);
     Root root = builder.build();
     rootWriter.putRoot(
         root,
@@ -259,9 +255,7 @@ final class CommitPipeline {
               hasOverdueWrites(latencyNanos) && hedging.tryHedgeImmediately(scheduler.getNanos());
           hedging.finishPut(latencyNanos);
           pacer.recordEnd(scheduler.getNanos());
-          if (stream != null) {
-            stream.onRootSaved(root);
-          }
+          stream.onRootSaved(root);
           runSet.deleteRuns(droppedRuns);
           completeBatches(batch.number);
           committing = false;
@@ -294,9 +288,7 @@ final class CommitPipeline {
       UnsavedBatch batch = unsavedBatches.remove();
       savedWriteCount.add(batch.getWriteCount());
       batch.completeWrites(lifetime);
-      if (stream != null) {
-        barrier.completeRequest(batch.confirmCallbacks, batch.startNanos);
-      }
+      barrier.completeRequest(batch.confirmCallbacks, batch.startNanos);
     }
   }
 
@@ -304,9 +296,7 @@ final class CommitPipeline {
   private UnsavedBatch appendBatch() {
     BatchAccumulator.BuiltBatch batch = accumulator.buildBatch();
     UnsavedBatch unsaved = batch.unsaved();
-    if (stream != null) {
-      stream.appendBatch(unsaved.number, batch.records(), batch.runs(), unsaved.getWriteCount());
-    }
+    stream.appendBatch(unsaved.number, batch.records(), batch.runs(), unsaved.getWriteCount());
     unsavedBatches.add(unsaved);
     return unsaved;
   }

@@ -3,7 +3,6 @@ package io.orgledger.internal.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.stream.StreamSettings;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Intervals and sizes of the commit path; journal/decisions/commit/commit-path.md has their
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxAbsorbedBytes size up to which a spill also replaces the newest runs
  * @param maxRootRecordBytes size above which a key's new writes are saved in a run, not the root
  * @param mergeIntervalNanos least time between two merges of runs
- * @param stream the policy of the commit stream; null for root commits alone
+ * @param stream the policy of the commit stream
  */
 public record LogSettings(
     long commitIntervalNanos,
@@ -24,12 +23,12 @@ public record LogSettings(
     int maxAbsorbedBytes,
     int maxRootRecordBytes,
     long mergeIntervalNanos,
-    @Nullable StreamSettings stream) {
+    StreamSettings stream) {
   public static final LogSettings DEFAULT =
       new LogSettings(
           MILLISECONDS.toNanos(50), 0.1, 32 << 10, 256 << 10, 64 << 10, MILLISECONDS.toNanos(500));
 
-  /** Creates settings for root commits alone. */
+  /** Creates settings with the default policy of the stream, and no zone. */
   public LogSettings(
       long commitIntervalNanos,
       double hedgeFraction,
@@ -44,10 +43,10 @@ public record LogSettings(
         maxAbsorbedBytes,
         maxRootRecordBytes,
         mergeIntervalNanos,
-        null);
+        StreamSettings.forZone(""));
   }
 
-  public LogSettings withStream(@Nullable StreamSettings settings) {
+  public LogSettings withStream(StreamSettings settings) {
     return new LogSettings(
         commitIntervalNanos,
         hedgeFraction,

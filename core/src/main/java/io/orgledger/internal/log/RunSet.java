@@ -49,11 +49,9 @@ final class RunSet {
   private final long logId;
   private final Scheduler scheduler;
   private final LogSettings settings;
-  private final Uploader spillUploader;
-  private final Uploader mergeUploader;
+  private final RunUploader uploader;
   private final StoreClient backgroundStore;
   private final Consumer<List<DeferredWrites>> onSpilled;
-  private final MemoryBudget.Account account;
 
   /** On a saturated link, runs are rewritten as seldom as young ones. */
   private final BooleanSupplier isCongested;
@@ -63,28 +61,30 @@ final class RunSet {
   private final List<Run> runs = new ArrayList<>();
   private final List<Batch> batches = new ArrayList<>();
   private final List<String> pendingDeletions = new ArrayList<>();
-  private final Set<Long> uploadingRunIds = new HashSet<>();
+
   private List<String> replacedRunNames = new ArrayList<>();
   private Segment deferredKeys = new Segment(0);
   private long batchBytes;
   private long spillingBytes;
-  private long nextRunId = 1;
+
   private long nextMergeNanos;
   private boolean spilling;
   private boolean merging;
   private boolean streaming;
 
   private static final class Run {
-    final RunReference reference;
+    /** More than one only if the store has refused the run as one object. */
+    final List<RunReference> references;
+
     final Segment segment;
     final long sizeBytes;
     final long youngUntilNanos;
     boolean beingReplaced;
 
-    Run(RunReference reference, Segment segment, long sizeBytes, long nowNanos) {
-      this.reference = reference;
-      this.segment = segment;
-      this.sizeBytes = sizeBytes;
+    Run(RunUploader.StoredRun stored, long nowNanos) {
+      references = stored.references();
+      segment = stored.segment();
+      sizeBytes = stored.sizeBytes();
       youngUntilNanos = nowNanos + sizeBytes * YOUNG_NANOS_PER_BYTE;
     }
 
@@ -109,12 +109,12 @@ final class RunSet {
     this.logId = logId;
     this.scheduler = scheduler;
     this.settings = settings;
-    spillUploader = new Uploader(spillStore, confirmation);
-    mergeUploader = new Uploader(backgroundStore, confirmation);
+    uploader =
+        new RunUploader(logId, scheduler, spillStore, backgroundStore, confirmation, account);
     this.backgroundStore = backgroundStore;
     this.onSpilled = onSpilled;
     this.isCongested = isCongested;
-    this.account = account;
+
     nextMergeNanos = scheduler.getNanos();
     spillCount = metrics.getCounter("log_spills_total");
     mergeCount = metrics.getCounter("log_merges_total");
@@ -137,7 +137,7 @@ final class RunSet {
   }
 
   List<RunReference> getReferences() {
-    return runs.stream().map(run -> run.reference).toList();
+    return runs.stream().flatMap(run -> run.references.stream()).toList();
   }
 
   long getBatchBytes() {
@@ -151,7 +151,7 @@ final class RunSet {
 
   /** Fills {@code root}, and returns the runs that are garbage once that root is saved. */
   List<String> fillRoot(Root.Builder root) {
-    runs.forEach(run -> root.addRuns(run.reference));
+    runs.forEach(run -> root.addAllRuns(run.references));
     batches.forEach(batch -> root.addBatches(batch.getBytes()));
     List<String> dropped = replacedRunNames;
     replacedRunNames = new ArrayList<>();
@@ -205,14 +205,14 @@ final class RunSet {
 
   /** Returns the id of the next run. Ids are consecutive, and start at 1. */
   long getNextRunId() {
-    return nextRunId;
+    return uploader.getNextRunId();
   }
 
   /** Matches the names of the runs that no root built from now on can reference. */
   Predicate<String> matchObsoleteRuns() {
-    Set<Long> keptIds = new HashSet<>(uploadingRunIds);
-    runs.forEach(run -> keptIds.add(run.reference.getRunId()));
-    long endId = nextRunId;
+    Set<Long> keptIds = new HashSet<>(uploader.getUploadingRunIds());
+    getReferences().forEach(reference -> keptIds.add(reference.getRunId()));
+    long endId = getNextRunId();
     return name -> {
       long runId = ObjectNames.parseRunId(name).orElse(endId);
       return runId < endId && !keptIds.contains(runId);
@@ -226,18 +226,21 @@ final class RunSet {
     spillingBytes = batchBytes;
     List<Segment> sources = new ArrayList<>(List.of(deferredKeys));
     deferredKeys = new Segment(0);
-    writeRun(
-        findFirstAbsorbedRun(),
-        runs.size(),
+    int first = findFirstAbsorbedRun();
+    List<Run> inputs = claimRuns(first, runs.size());
+    inputs.forEach(input -> sources.add(input.segment));
+    uploader.writeSpill(
         List.copyOf(batches),
         sources,
-        spillUploader,
-        output -> {
+        /* isOldest= */ first == 0,
+        (stored, deferredWrites) -> {
+          installRun(stored, inputs);
           spilling = false;
           batches.subList(0, batchCount).clear();
           batchBytes -= spillingBytes;
           spillingBytes = 0;
-          onSpilled.accept(output.deferredWrites());
+          onSpilled.accept(deferredWrites);
+          startMaintenance();
         });
   }
 
@@ -263,7 +266,16 @@ final class RunSet {
     merging = true;
     mergeCount.increment();
     nextMergeNanos = scheduler.getNanos() + settings.mergeIntervalNanos();
-    writeRun(first, end, List.of(), new ArrayList<>(), mergeUploader, output -> merging = false);
+    List<Run> inputs = claimRuns(first, end);
+    uploader.writeMerge(
+        inputs.stream().map(input -> input.segment).toList(),
+        /* isOldest= */ first == 0,
+        encodingNanos -> nextMergeNanos += MERGE_PAUSE_FACTOR * encodingNanos,
+        stored -> {
+          installRun(stored, inputs);
+          merging = false;
+          startMaintenance();
+        });
   }
 
   /** Returns the index of the oldest run that a spill rewrites together with the batches. */
@@ -283,80 +295,21 @@ final class RunSet {
     return first;
   }
 
-  /** Replaces the runs in {@code [first, end)} by one that also covers both kinds of source. */
-  private void writeRun(
-      int first,
-      int end,
-      List<Batch> sourceBatches,
-      List<Segment> sources,
-      Uploader uploader,
-      Consumer<RunBuilder.Output> onInstalled) {
+  /** Reserves the runs in {@code [first, end)} for one spill or merge, and returns them. */
+  private List<Run> claimRuns(int first, int end) {
     List<Run> inputs = List.copyOf(runs.subList(first, end));
-    for (Run input : inputs) {
-      input.beingReplaced = true;
-      sources.add(input.segment);
-    }
-    long runId = nextRunId++;
-    uploadingRunIds.add(runId);
-    // Commits depend on a spill, so it never waits. The limit of the log bounds its size.
-    MemoryBudget.Reservation reservation = account.createReservation();
-    Consumer<RunBuilder.Output> upload =
-        output ->
-            uploader.uploadObject(
-                ObjectNames.getRunName(logId, runId),
-                output.body(),
-                // The end of the log cancels the upload without a callback.
-                () -> false,
-                isStored -> {
-                  reservation.release();
-                  installRun(runId, output, inputs);
-                  onInstalled.accept(output);
-                  startMaintenance();
-                });
-    // The root put that triggered this work leaves first.
-    scheduler.computeAsync(
-        () -> {
-          RunBuilder builder = new RunBuilder(new RunInputs(sourceBatches, sources), first == 0);
-          builder.copyBatchRecords();
-          return builder;
-        },
-        builder -> encodeSlices(builder, uploader == mergeUploader, reservation, upload));
+    inputs.forEach(input -> input.beingReplaced = true);
+    return inputs;
   }
 
-  private void encodeSlices(
-      RunBuilder builder,
-      boolean isMerge,
-      MemoryBudget.Reservation reservation,
-      Consumer<RunBuilder.Output> onEncoded) {
-    if (!backgroundStore.isActive()) {
-      // The keys of a closed log have no states to encode.
-      return;
-    }
-    if (builder.hasRemainingKeys()) {
-      long startNanos = scheduler.getNanos();
-      builder.encodeSlice();
-      if (isMerge) {
-        nextMergeNanos += MERGE_PAUSE_FACTOR * (scheduler.getNanos() - startNanos);
-      }
-    }
-    reservation.resize(builder.getUnreservedBytes());
-    if (builder.hasRemainingKeys()) {
-      scheduler.execute(() -> encodeSlices(builder, isMerge, reservation, onEncoded));
-    } else {
-      onEncoded.accept(builder.build());
-    }
-  }
-
-  private void installRun(long runId, RunBuilder.Output output, List<Run> inputs) {
-    uploadingRunIds.remove(runId);
+  private void installRun(RunUploader.StoredRun stored, List<Run> inputs) {
     int index = inputs.isEmpty() ? runs.size() : runs.indexOf(inputs.get(0));
     runs.subList(index, index + inputs.size()).clear();
-    RunReference reference =
-        RunReference.newBuilder().setRunId(runId).setIndexLength(output.indexLength()).build();
-    runs.add(
-        index, new Run(reference, output.segment(), output.body().size(), scheduler.getNanos()));
-    inputs.forEach(
-        input -> replacedRunNames.add(ObjectNames.getRunName(logId, input.reference.getRunId())));
+    runs.add(index, new Run(stored, scheduler.getNanos()));
+    for (Run input : inputs) {
+      input.references.forEach(
+          reference -> replacedRunNames.add(ObjectNames.getRunName(logId, reference.getRunId())));
+    }
   }
 
   private static long sumSizes(List<Run> runs) {

@@ -38,6 +38,15 @@ final class Segment {
     keyCount += other.keyCount;
   }
 
+  /** Returns the keys with indexes in {@code [start, end)}. */
+  Segment copyRange(int start, int end) {
+    Segment range = new Segment(end - start);
+    for (int index = start; index < end; index++) {
+      range.addKey(keys[index], keyHashes[index], afterVersions[index]);
+    }
+    return range;
+  }
+
   private void ensureCapacity(int addedCount) {
     if (keyCount + addedCount > keys.length) {
       keys = Arrays.copyOf(keys, 2 * keyCount + addedCount);

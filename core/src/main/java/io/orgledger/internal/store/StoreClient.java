@@ -346,12 +346,17 @@ public final class StoreClient {
   }
 
   public void deleteAll(List<String> names, Runnable onDeleted) {
-    new Deletion(names, /* isRequired= */ true, onDeleted).deleteNextBatch();
+    new Deletion(names, onDeleted, /* onDenied= */ null).deleteNextBatch();
+  }
+
+  /** Like {@link #deleteAll}, but a permanent error ends the deletion and runs {@code onDenied}. */
+  public void deleteAllUnlessDenied(List<String> names, Runnable onDeleted, Runnable onDenied) {
+    new Deletion(names, onDeleted, onDenied).deleteNextBatch();
   }
 
   /** Deletes objects that nothing waits for. After a permanent error they are left to fsck. */
   public void deleteGarbage(List<String> names) {
-    new Deletion(names, /* isRequired= */ false, () -> {}).deleteNextBatch();
+    deleteAllUnlessDenied(names, () -> {}, () -> {});
   }
 
   private static boolean needsOperator(Object result) {
@@ -394,16 +399,16 @@ public final class StoreClient {
    * batch that may have timed out or was too large is halved, and a fast one is doubled.
    */
   private final class Deletion {
-    private final boolean isRequired;
+    private final @Nullable Runnable onDenied;
     private final Runnable onDeleted;
     private List<String> remainingNames;
     private final int maxBatchSize = store.getCapabilities().maxDeleteCount();
     private int batchSize = maxBatchSize;
     private int failureCount;
 
-    Deletion(List<String> names, boolean isRequired, Runnable onDeleted) {
+    Deletion(List<String> names, Runnable onDeleted, @Nullable Runnable onDenied) {
       remainingNames = names;
-      this.isRequired = isRequired;
+      this.onDenied = onDenied;
       this.onDeleted = onDeleted;
     }
 
@@ -435,8 +440,10 @@ public final class StoreClient {
       if (isSplit) {
         batchSize = (batch.size() + 1) / 2;
       }
-      if (isSplit || isRequired || !needsOperator(failure)) {
+      if (isSplit || onDenied == null || !needsOperator(failure)) {
         retryLater(batch.get(0), failure, failureCount++, this::deleteNextBatch);
+      } else {
+        onDenied.run();
       }
     }
   }

@@ -58,8 +58,9 @@ public final class SlotScan {
   public record Callback(Consumer<List<StreamBatch>> onBatches, Consumer<String> onDamage) {}
 
   /**
-   * Unless {@code requiresListing}, a scan continues if its first listing times out, as a failover
-   * must. It then misses only the segments behind a whole window that was deleted from outside.
+   * Unless {@code requiresListing}, a read continues if its first listing times out. It then misses
+   * the segments behind a whole window that was deleted from outside. That only delays a takeover,
+   * which uses an open log once it has found the release of its round.
    */
   SlotScan(StoreClient store, Root root, boolean requiresListing) {
     this.store = store;
@@ -161,7 +162,7 @@ public final class SlotScan {
    * occupied. They go a window at a time, which overtakes a writer that is still running.
    */
   void fenceSlots(Callback callback) {
-    readListedSlots(requiresListing, callback, () -> fillSlots(gapSlot, callback));
+    readListedSlots(/* isRequired= */ true, callback, () -> fillSlots(gapSlot, callback));
   }
 
   /** Continues a fence in which all slots before {@code firstSlot} are occupied. */

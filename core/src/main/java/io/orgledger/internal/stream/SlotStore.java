@@ -32,7 +32,9 @@ public final class SlotStore {
     /** The slot holds the segment. */
     SAVED,
     /** The slot holds a tombstone. */
-    FENCED
+    FENCED,
+    /** The store accepts no object of this size. An earlier attempt may still land. */
+    TOO_LARGE
   }
 
   /** An {@link #appendSegment} that may still be running. */
@@ -58,6 +60,7 @@ public final class SlotStore {
                     result instanceof StoreClient.Swapped
                         ? AppendResult.SAVED
                         : AppendResult.FENCED));
+    swap.abandonIfTooLarge(() -> callback.accept(AppendResult.TOO_LARGE));
     return swap::hasUnresolvedAttempt;
   }
 
@@ -68,9 +71,13 @@ public final class SlotStore {
     return new SlotScan(store, root, requiresListing);
   }
 
-  /** Makes the store reject all later segments of the stream that {@code root} names (rule 16). */
-  public void fenceSlots(Root root, boolean requiresListing, SlotScan.Callback callback) {
-    createScan(root, requiresListing).fenceSlots(callback);
+  /**
+   * Makes the store reject all later segments of the stream that {@code root} names (rule 16).
+   * Waits for a listing of the stream, without which the seal would omit the segments behind a
+   * window of deleted ones.
+   */
+  public void fenceSlots(Root root, SlotScan.Callback callback) {
+    createScan(root, /* requiresListing= */ true).fenceSlots(callback);
   }
 
   /**
@@ -78,23 +85,38 @@ public final class SlotStore {
    * segment put (rule 21), and then deletes {@code deletedNames}. No root may need any of them.
    */
   void deleteSlots(List<String> deletedNames, List<String> fencedNames, Runnable onDeleted) {
+    putTombstones(fencedNames, () -> store.deleteAll(deletedNames, onDeleted));
+  }
+
+  /** Like {@link #deleteSlots}, but a permanent error of the deletion runs {@code onDenied}. */
+  void deleteSlotsUnlessDenied(
+      List<String> deletedNames, List<String> fencedNames, Runnable onDeleted, Runnable onDenied) {
+    putTombstones(
+        fencedNames, () -> store.deleteAllUnlessDenied(deletedNames, onDeleted, onDenied));
+  }
+
+  private void putTombstones(List<String> fencedNames, Runnable onStored) {
     NameFilter.filterNames(
         omitTombstones(fencedNames),
         (name, onResult) ->
             store.put(name, StreamFormat.encodeTombstone(name), () -> onResult.accept(true)),
         new ArrayList<>(),
-        storedNames -> store.deleteAll(deletedNames, onDeleted));
+        storedNames -> onStored.run());
   }
 
-  /** Lists the slots of {@code logId}, and deletes the segments that satisfy {@code isGarbage}. */
-  void sweepSlots(long logId, Predicate<String> isGarbage, Runnable onDeleted) {
-    store.listAll(
+  /**
+   * Lists the slots of {@code logId}, and deletes the segments that satisfy {@code isGarbage}. Runs
+   * {@code onDenied} instead if the listing has a permanent error.
+   */
+  void sweepSlots(long logId, Predicate<String> isGarbage, Runnable onDeleted, Runnable onDenied) {
+    store.listAllUnlessDenied(
         ObjectNames.getSlotPrefix(logId),
         names ->
             selectSegments(
                 names.stream().filter(isGarbage).toList(),
                 new ArrayList<>(),
-                segments -> store.deleteAll(segments, onDeleted)));
+                segments -> store.deleteAll(segments, onDeleted)),
+        onDenied);
   }
 
   /** Reads the slots, and adds those that exist and hold no tombstone to {@code selected}. */

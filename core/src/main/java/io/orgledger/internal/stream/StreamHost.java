@@ -15,10 +15,10 @@ import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +31,12 @@ final class StreamHost {
 
   /** A put that the network duplicates can recreate a deleted slot, so a listing follows. */
   private static final long SWEEP_DELAY_NANOS = SECONDS.toNanos(10);
+
+  /**
+   * While deletions are denied, the log writes no stream, and retries them once a minute or for a
+   * purge.
+   */
+  private static final int DENIED_DELETION_RETRY_TICKS = 120;
 
   /** Each attachment costs the writer two messages per put. */
   private static final int MAX_ATTACHMENT_COUNT = 64;
@@ -49,11 +55,13 @@ final class StreamHost {
   private final Consumer<Runnable> confirmLogOpen;
   private final SlotStore backgroundSlots;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
-  private final Queue<Purge> purges = new ArrayDeque<>();
+  private final List<Purge> purges = new ArrayList<>();
   private long lastStreamNumber;
+  private long tickCount;
   private boolean sweepScheduled;
 
-  private record Purge(long lastStreamNumber, Runnable onPurged) {}
+  /** A purge, with one condition for each stream that may still have an earlier batch. */
+  private record Purge(List<BooleanSupplier> conditions, Runnable onPurged) {}
 
   StreamHost(
       long logId,
@@ -86,6 +94,7 @@ final class StreamHost {
             && sumLoad(group) + request.getWritesPerSecond() <= settings.groupWritesPerSecond();
     if (!lifetime.isActive()
         || !isJoined()
+        || streams.values().stream().anyMatch(StreamWriter::isDeletionDenied)
         || !request.getZone().equals(settings.zone())
         || (!hasCapacity && request.getLogId() != logId)) {
       return null;
@@ -112,16 +121,17 @@ final class StreamHost {
   }
 
   /**
-   * Ends the current streams, and runs {@code onPurged} once their segments are deleted. A later
-   * stream gets only batches that are built after this call, since they follow an attach root.
+   * Runs {@code onPurged} once no segment has a batch that was built before this call. A later
+   * attachment gets only later batches, since they follow its attach root.
    */
   void purgeSegments(Runnable onPurged) {
     if (lastStreamNumber == 0) {
       onPurged.run();
       return;
     }
-    endStreams();
-    purges.add(new Purge(lastStreamNumber, onPurged));
+    List<BooleanSupplier> conditions = new ArrayList<>();
+    streams.values().forEach(stream -> conditions.add(stream.startPurge()));
+    purges.add(new Purge(conditions, onPurged));
   }
 
   /** Stops all store requests. The log's recoverer deletes the remaining segments. */
@@ -155,15 +165,24 @@ final class StreamHost {
       endStreams();
     }
     shedLoad();
+    boolean retriesDeletions = !purges.isEmpty() || ++tickCount % DENIED_DELETION_RETRY_TICKS == 0;
     for (StreamWriter stream : streams.values()) {
       stream.expirePins();
-      if (stream.deleteUnpinnedSegments()) {
+      if ((retriesDeletions || !stream.isDeletionDenied()) && stream.deleteUnpinnedSegments()) {
         scheduleSweep();
       }
     }
     streams.values().removeIf(StreamWriter::tryFinishCollection);
-    while (!purges.isEmpty() && streams.floorKey(purges.element().lastStreamNumber()) == null) {
-      sweepSlots(purges.remove().onPurged());
+    finishPurges();
+  }
+
+  /** Purges that end in one tick share a listing. */
+  private void finishPurges() {
+    purges.forEach(purge -> purge.conditions().removeIf(BooleanSupplier::getAsBoolean));
+    List<Purge> finished = purges.stream().filter(purge -> purge.conditions().isEmpty()).toList();
+    if (!finished.isEmpty()) {
+      purges.removeIf(purge -> purge.conditions().isEmpty());
+      sweepSlots(() -> finished.forEach(purge -> purge.onPurged().run()));
     }
   }
 
@@ -181,13 +200,33 @@ final class StreamHost {
   private void scheduleSweep() {
     if (!sweepScheduled) {
       sweepScheduled = true;
-      scheduler.schedule(SWEEP_DELAY_NANOS, () -> sweepSlots(() -> sweepScheduled = false));
+      scheduler.schedule(
+          SWEEP_DELAY_NANOS,
+          () ->
+              backgroundSlots.sweepSlots(
+                  logId,
+                  this::isGarbage,
+                  () -> sweepScheduled = false,
+                  () -> {
+                    sweepScheduled = false;
+                    scheduleSweep();
+                  }));
     }
   }
 
-  /** Deletes the segments that duplicated puts have recreated. */
-  private void sweepSlots(Runnable onDeleted) {
-    backgroundSlots.sweepSlots(logId, this::isGarbage, onDeleted);
+  /**
+   * Deletes the segments that duplicated puts have recreated. While the listing is denied, {@code
+   * onEnded} runs regardless, and the sweep repeats until the listing is allowed.
+   */
+  private void sweepSlots(Runnable onEnded) {
+    backgroundSlots.sweepSlots(
+        logId,
+        this::isGarbage,
+        onEnded,
+        () -> {
+          scheduleSweep();
+          onEnded.run();
+        });
   }
 
   private boolean isGarbage(String name) {

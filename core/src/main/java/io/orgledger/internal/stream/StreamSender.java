@@ -48,7 +48,13 @@ import java.util.List;
 public final class StreamSender {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final double RATE_WEIGHT = 0.3;
-  private static final long MAX_LATE_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * The timeout of VERIFYING and LATE, in which roots save the batches while the writer holds a
+   * pin.
+   */
+  private static final long FALLBACK_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
   private static final Backoff REATTACH_NANOS =
       new Backoff(MILLISECONDS.toNanos(500), SECONDS.toNanos(8));
 
@@ -257,12 +263,9 @@ public final class StreamSender {
   private void verifyWriter(AttachmentId verified) {
     setState(State.VERIFYING);
     StreamFormat.readRoot(
-        store,
+        store.createScopedClient(() -> verified.equals(attachment)),
         verified.getWriterLogId(),
         writerRoot -> {
-          if (!verified.equals(attachment)) {
-            return;
-          }
           if (writerRoot != null && writerRoot.getState() == LogState.LOG_STATE_OPEN) {
             setState(State.ATTACHED);
             sendCursor = savedRoot.getLastBatch();
@@ -433,7 +436,8 @@ public final class StreamSender {
         search.startSearch((int) writesPerSecond);
       }
     } else if (nowNanos - lastBatchNanos > settings.rootIntervalNanos()
-        || (state == State.LATE && nowNanos - stateStartNanos > MAX_LATE_NANOS)
+        || ((state == State.VERIFYING || state == State.LATE)
+            && nowNanos - stateStartNanos > FALLBACK_TIMEOUT_NANOS)
         || !peers.getView().isLive(attachment.getWriterLogId())) {
       detach();
     } else {

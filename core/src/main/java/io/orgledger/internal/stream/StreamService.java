@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commit stream in one process: it dispatches the messages, and fences attachments for sealers
- * (rule 16). Without settings it writes and attaches to no stream, but still fences.
+ * (rule 16).
  */
 public final class StreamService {
   /** Tombstones evict a whole group, so a live writer gets this long to answer a close. */
@@ -38,13 +38,13 @@ public final class StreamService {
   private final Scheduler scheduler;
   private final StoreScheduler stores;
   private final StreamPeers peers;
-  private final @Nullable StreamSettings settings;
+  private final StreamSettings settings;
   private final MemoryBudget memory;
   private final Metrics metrics;
   private final Map<Long, StreamHost> hostsByLogId = new HashMap<>();
   private final List<PendingClose> pendingCloses = new ArrayList<>();
 
-  /** That of the latest log, also after its end, when a self-seal needs it. */
+  /** The sender of the latest log, which a self-seal needs after the end of that log. */
   private @Nullable StreamSender sender;
 
   private long latestLogId;
@@ -55,7 +55,7 @@ public final class StreamService {
       Scheduler scheduler,
       StoreScheduler stores,
       StreamPeers peers,
-      @Nullable StreamSettings settings,
+      StreamSettings settings,
       MemoryBudget memory,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -67,20 +67,18 @@ public final class StreamService {
   }
 
   /**
-   * Returns the sender of this process's new log, or null if the stream is off.
+   * Returns the sender of this process's new log.
    *
    * @param confirmLogOpen runs its argument if a new read of the root shows the log open
    */
-  public @Nullable StreamSender openLog(
+  public StreamSender openLog(
       long logId, Consumer<Runnable> confirmLogOpen, StreamSender.Listener listener) {
     latestLogId = logId;
-    if (settings != null) {
-      hostsByLogId.put(
-          logId,
-          new StreamHost(
-              logId, confirmLogOpen, scheduler, stores, peers, settings, memory, metrics));
-      sender = new StreamSender(logId, scheduler, stores, peers, settings, metrics, listener);
-    }
+
+    hostsByLogId.put(
+        logId,
+        new StreamHost(logId, confirmLogOpen, scheduler, stores, peers, settings, memory, metrics));
+    sender = new StreamSender(logId, scheduler, stores, peers, settings, metrics, listener);
     return sender;
   }
 
@@ -95,12 +93,7 @@ public final class StreamService {
 
   /** Runs {@code onPurged} once no stream of the open log has a batch from before this call. */
   public void purgeSegments(Runnable onPurged) {
-    StreamHost host = hostsByLogId.get(latestLogId);
-    if (host == null) {
-      onPurged.run();
-    } else {
-      host.purgeSegments(onPurged);
-    }
+    requireNonNull(hostsByLogId.get(latestLogId)).purgeSegments(onPurged);
   }
 
   /** Sends the holder of {@code attachment}, if it still runs, back to root commits. */
@@ -129,7 +122,7 @@ public final class StreamService {
         () -> {
           if (pendingCloses.remove(close)) {
             metrics.getCounter("stream_tombstone_fences_total").increment();
-            new SlotStore(store).fenceSlots(root, /* requiresListing= */ false, callback);
+            new SlotStore(store).fenceSlots(root, callback);
           }
         });
   }

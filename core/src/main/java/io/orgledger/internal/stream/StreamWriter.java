@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -31,8 +32,9 @@ import java.util.stream.Stream;
  * 18).
  *
  * <ul>
- *   <li>OPEN to ENDED: a slot holds a tombstone, or the host ends the stream. An ended stream
- *       grants no attachment and starts no slot, but still answers closes.
+ *   <li>OPEN to ENDED: a slot holds a tombstone, a segment is too large, a deletion is denied, or
+ *       the host ends the stream. An ended stream grants no attachment and starts no slot, but
+ *       still answers closes.
  *   <li>ENDED to COLLECTED: no pin, segment or reservation is left.
  * </ul>
  *
@@ -83,11 +85,14 @@ final class StreamWriter {
   /** The slots whose put has no outcome yet. */
   private final TreeSet<Long> slotsInFlight = new TreeSet<>();
 
-  /** The slots that are known to hold this writer's segments, until their deletion starts. */
+  /**
+   * The slots that are known to hold this writer's segments, and those whose segments were refused,
+   * until their removal starts.
+   */
   private final TreeSet<Long> confirmedSlots = new TreeSet<>();
 
   /** The slots whose deletion or tombstone is in flight. */
-  private final Set<Long> removingSlots = new TreeSet<>();
+  private final TreeSet<Long> removingSlots = new TreeSet<>();
 
   /** The puts of which an attempt could recreate its slot after a deletion (rule 21). */
   private final Map<Long, SlotStore.PendingAppend> unresolvedPuts = new HashMap<>();
@@ -101,6 +106,7 @@ final class StreamWriter {
   private long firstTombstoneSlot = Long.MAX_VALUE;
 
   private boolean putScheduled;
+  private boolean deletionDenied;
   private State state = State.OPEN;
 
   StreamWriter(
@@ -232,6 +238,41 @@ final class StreamWriter {
         && !removingSlots.contains(slot);
   }
 
+  /**
+   * Returns a condition that holds once no segment has, or can get, a batch that was built before
+   * this call. It must be polled, and the stream continues meanwhile.
+   */
+  BooleanSupplier startPurge() {
+    return new Purge();
+  }
+
+  /**
+   * A root whose start slot is above {@link #callSlot} was built after the call, since that slot
+   * was reported later. The writer drops the batches of a reported root, and ignores delayed
+   * copies.
+   */
+  private final class Purge implements BooleanSupplier {
+    private final long callSlot = nextSlot;
+
+    /** The attachments whose earlier batches a new segment may still get. */
+    private final List<Attachment> awaitedAttachments = new ArrayList<>(getOpenAttachments());
+
+    /** No slot from this one on has an earlier batch, once no attachment is awaited. */
+    private long endSlot = nextSlot;
+
+    @Override
+    public boolean getAsBoolean() {
+      if (!awaitedAttachments.isEmpty()) {
+        awaitedAttachments.removeIf(
+            attachment -> !attachment.isOpen() || attachment.getPinnedSlot() > callSlot);
+        endSlot = nextSlot;
+      }
+      return awaitedAttachments.isEmpty()
+          && Stream.of(slotsInFlight, confirmedSlots, removingSlots)
+              .allMatch(slotNumbers -> slotNumbers.lower(endSlot) == null);
+    }
+  }
+
   List<Attachment> getOpenAttachments() {
     return attachments.values().stream().filter(Attachment::isOpen).toList();
   }
@@ -308,11 +349,24 @@ final class StreamWriter {
           slotsInFlight.remove(slot);
           if (result == SlotStore.AppendResult.SAVED) {
             confirmSegment(slot, segment);
+          } else if (result == SlotStore.AppendResult.TOO_LARGE) {
+            abandonSlot(slot);
           } else {
             firstTombstoneSlot = Math.min(firstTombstoneSlot, slot);
             endStream();
           }
         });
+  }
+
+  /**
+   * Ends the stream, which splits the refused segment: each holder saves its own batches in its
+   * root. The slot may not get other bytes (rule 10), so it gets a tombstone once it is below every
+   * pin.
+   */
+  private void abandonSlot(long slot) {
+    endStream();
+    unresolvedPuts.put(slot, () -> true);
+    confirmedSlots.add(slot);
   }
 
   private void confirmSegment(long slot, Slot segment) {
@@ -394,18 +448,40 @@ final class StreamWriter {
     if (unpinnedSlots.isEmpty()) {
       return false;
     }
-    List<String> deletedNames = new ArrayList<>();
-    List<String> fencedNames = new ArrayList<>();
+    List<Long> deletedSlots = new ArrayList<>();
+    List<Long> fencedSlots = new ArrayList<>();
     for (long slot : unpinnedSlots) {
       checkRemoval(slot);
       SlotStore.PendingAppend put = unresolvedPuts.remove(slot);
-      (put != null && put.hasUnresolvedAttempt() ? fencedNames : deletedNames)
-          .add(ObjectNames.getSlotName(logId, streamNumber, slot));
+      (put != null && put.hasUnresolvedAttempt() ? fencedSlots : deletedSlots).add(slot);
     }
     removingSlots.addAll(unpinnedSlots);
     unpinnedSlots.clear();
-    slots.deleteSlots(deletedNames, fencedNames, removingSlots::clear);
+    slots.deleteSlotsUnlessDenied(
+        toSlotNames(deletedSlots),
+        toSlotNames(fencedSlots),
+        () -> {
+          removingSlots.clear();
+          deletionDenied = false;
+        },
+        () -> {
+          removingSlots.clear();
+          confirmedSlots.addAll(deletedSlots);
+          deletionDenied = true;
+          endStream();
+        });
     return true;
+  }
+
+  /** Returns whether the latest deletion had a permanent error, which has ended the stream. */
+  boolean isDeletionDenied() {
+    return deletionDenied;
+  }
+
+  private List<String> toSlotNames(List<Long> slotNumbers) {
+    return slotNumbers.stream()
+        .map(slot -> ObjectNames.getSlotName(logId, streamNumber, slot))
+        .toList();
   }
 
   private void checkRemoval(long slot) {

@@ -131,7 +131,6 @@ final class ReplicaFence {
             new SlotStore(store)
                 .fenceSlots(
                     stored.root(),
-                    /* requiresListing= */ true,
                     new SlotScan.Callback(putSeal, damage -> skipObject(damage, next)));
           } else {
             putSeal.accept(List.of());

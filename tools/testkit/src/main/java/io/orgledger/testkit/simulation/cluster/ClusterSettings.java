@@ -10,7 +10,6 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.stream.StreamSettings;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** The settings that all replicas of a simulated cluster share. */
 public record ClusterSettings(
@@ -50,8 +49,23 @@ public record ClusterSettings(
     return new ClusterSettings(engine, listInterval, delay, standby);
   }
 
-  /** Returns these settings with a commit stream, or without one if {@code stream} is null. */
-  public ClusterSettings withStream(@Nullable StreamSettings stream) {
+  /**
+   * Returns the settings of a replica that attaches to no stream and writes none, so that roots
+   * save all its writes. In production that is the fallback, and a replica of an earlier release.
+   */
+  public ClusterSettings withoutAttachments() {
+    StreamSettings stream = engine.log().stream();
+    return withStream(
+        new StreamSettings(
+            stream.zone(),
+            stream.putIntervalNanos(),
+            stream.lateNanos(),
+            stream.rootIntervalNanos(),
+            /* minWritesPerSecond= */ Integer.MAX_VALUE,
+            /* groupWritesPerSecond= */ -1));
+  }
+
+  public ClusterSettings withStream(StreamSettings stream) {
     return new ClusterSettings(
         new EngineSettings(
             engine.log().withStream(stream),

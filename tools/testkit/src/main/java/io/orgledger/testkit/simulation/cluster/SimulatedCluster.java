@@ -285,7 +285,6 @@ public final class SimulatedCluster {
       new SlotStore(client)
           .fenceSlots(
               root,
-              true,
               new SlotScan.Callback(
                   batches ->
                       new RootRegister(client)

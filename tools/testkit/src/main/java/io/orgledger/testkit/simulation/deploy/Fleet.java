@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
-import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -47,7 +46,7 @@ final class Fleet {
     this.world = world;
     this.machineRandom = machineRandom;
     EngineSettings engine = ClusterSettings.DEFAULT.engine();
-    settings =
+    ClusterSettings streamSettings =
         new ClusterSettings(
                 new EngineSettings(
                     engine.log(),
@@ -55,8 +54,9 @@ final class Fleet {
                     engine.state()),
                 ClusterSettings.DEFAULT.listInterval(),
                 fleetSettings.maxViewDelay())
-            .withDefaultStandby()
-            .withStream(fleetSettings.commitStreamEnabled() ? StreamSettings.forZone("") : null);
+            .withDefaultStandby();
+    settings =
+        fleetSettings.commitStreamEnabled() ? streamSettings : streamSettings.withoutAttachments();
     holders = new SimulatedReplica[fleetSettings.getKeyCount()];
     holderLogIds = new long[holders.length];
     moveCauses = new MoveCause[holders.length];

@@ -6,6 +6,7 @@ import java.time.Duration;
  * The size and load of a simulated fleet.
  *
  * @param maxViewDelay bound of the random time by which a replica learns of each change late
+ * @param commitStreamEnabled false to compare with a fleet in which no log attaches
  */
 public record FleetSettings(
     int replicaCount,
@@ -31,7 +32,7 @@ public record FleetSettings(
     }
   }
 
-  /** Creates the settings of a fleet with root commits alone. */
+  /** Creates the settings of a fleet with the commit stream, as in production. */
   public FleetSettings(
       int replicaCount, int keysPerReplica, int writesPerReplicaSecond, Duration maxViewDelay) {
     this(
@@ -39,7 +40,7 @@ public record FleetSettings(
         keysPerReplica,
         writesPerReplicaSecond,
         maxViewDelay,
-        /* commitStreamEnabled= */ false);
+        /* commitStreamEnabled= */ true);
   }
 
   int getKeyCount() {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** One seed: a phase of load and faults, and then a phase in which the cluster must recover. */
 public final class Simulation {
   private static final int LEDGER_SEED_PERIOD = 4;
-  private static final int STREAM_SEED_PERIOD = 3;
 
   /** The documented tolerance. A longer stall of a link is a partition, and so a fault. */
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(1);
@@ -43,11 +42,6 @@ public final class Simulation {
     return seed % LEDGER_SEED_PERIOD == 0;
   }
 
-  /** Returns whether replicas of {@code seed} have the commit stream on. */
-  public static boolean runsStreams(long seed) {
-    return seed % STREAM_SEED_PERIOD == 0;
-  }
-
   /** Runs {@code seed}. A trace does not change the run. */
   public static Result run(long seed, @Nullable Consumer<String> traceSink) {
     SimulatedWorld world = new SimulatedWorld(seed);
@@ -56,9 +50,7 @@ public final class Simulation {
     }
     Sampler sampler = new Sampler(new SplittableRandom(world.getRandom().nextLong()));
     SimulatedCluster cluster = SwarmSettings.createCluster(world, sampler);
-    if (runsStreams(seed)) {
-      SwarmSettings.enableStreams(cluster, sampler);
-    }
+    SwarmSettings.sampleStreams(cluster, sampler);
     Workload workload = new Workload(cluster, sampler);
     Map<Property, Long> ledgerCheckCounts = Map.of();
     Throwable failure = null;

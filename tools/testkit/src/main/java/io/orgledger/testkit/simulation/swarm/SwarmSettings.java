@@ -73,28 +73,31 @@ final class SwarmSettings {
     return cluster;
   }
 
-  /** Turns the commit stream on, in some runs for only a part of the replicas or in two zones. */
-  static void enableStreams(SimulatedCluster cluster, Sampler sampler) {
+  /** Draws the stream policy. Some runs have two zones, or replicas that never attach. */
+  static void sampleStreams(SimulatedCluster cluster, Sampler sampler) {
     long putIntervalNanos = sampler.sampleMillis(1, 40).toNanos();
     long lateNanos = sampler.sampleMillis(60, 600).toNanos();
     long rootIntervalNanos = sampler.sampleMillis(300, 4000).toNanos();
     int groupWritesPerSecond = sampler.sampleElement(List.of(20, 8000, 8000));
-    double enabledShare = sampler.sampleElement(List.of(0.6, 1.0, 1.0));
+    double attachingShare = sampler.sampleElement(List.of(0.0, 0.6, 1.0, 1.0, 1.0));
     List<String> zones = sampler.sampleBoolean(0.2) ? List.of("east", "west") : List.of("");
     cluster.setReplicaSettings(
         settings -> {
-          StreamSettings stream =
-              sampler.sampleBoolean(enabledShare)
-                  ? new StreamSettings(
-                      sampler.sampleElement(zones),
-                      putIntervalNanos,
-                      lateNanos,
-                      rootIntervalNanos,
-                      /* minWritesPerSecond= */ 0,
-                      groupWritesPerSecond)
-                  : null;
-          cluster.getWorld().traceEvent(() -> "the next replica has the stream " + stream);
-          return settings.withStream(stream);
+          ClusterSettings sampled =
+              sampler.sampleBoolean(attachingShare)
+                  ? settings.withStream(
+                      new StreamSettings(
+                          sampler.sampleElement(zones),
+                          putIntervalNanos,
+                          lateNanos,
+                          rootIntervalNanos,
+                          /* minWritesPerSecond= */ 0,
+                          groupWritesPerSecond))
+                  : settings.withoutAttachments();
+          cluster
+              .getWorld()
+              .traceEvent(() -> "the next replica has " + sampled.engine().log().stream());
+          return sampled;
         });
   }
 

@@ -54,6 +54,25 @@ class ErasureScenarioTest {
     a = takeKey("a");
   }
 
+  /** Leaves the orphans of a crash to the erasure. */
+  private static ClusterSettings disableRandomPageCollection(ClusterSettings settings) {
+    EngineSettings engine = settings.engine();
+    StateSettings state = engine.state();
+    var rareCollection =
+        new StateSettings(
+            state.cacheBytes(),
+            state.headBufferBytes(),
+            state.pageBytes(),
+            state.idBlockCount(),
+            state.idPageCount(),
+            state.maxStateBytes(),
+            /* collectionPeriod= */ Integer.MAX_VALUE);
+    return new ClusterSettings(
+        new EngineSettings(engine.log(), engine.ownership(), rareCollection),
+        settings.listInterval(),
+        settings.maxViewDelay());
+  }
+
   private SimulatedReplica takeKey(String name) {
     SimulatedReplica replica = scenario.startReplica(name);
     scenario.waitUntil(() -> replica.holdsKey(KEY));
@@ -95,7 +114,7 @@ class ErasureScenarioTest {
 
   @Test
   void deletesContentFromHeadPagesAndAllLogsButKeepsIds() {
-    spreadContent(ClusterSettings.DEFAULT);
+    spreadContent(disableRandomPageCollection(ClusterSettings.DEFAULT));
     Call erasure = submitErasure(a);
     assertThat(listContent())
         .anyMatch(name -> name.startsWith(ObjectNames.getPagePrefix(KEY) + "1-"))

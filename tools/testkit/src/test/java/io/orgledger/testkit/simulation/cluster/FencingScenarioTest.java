@@ -24,9 +24,21 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A replica that still believes that it holds a key can neither write it nor serve a stale read.
  */
 class FencingScenarioTest {
-  private final Scenario scenario = new Scenario(ClusterSettings.TINY);
+  private final Scenario scenario = new Scenario(createSettings());
   private final SimulatedReplica a = scenario.startReplica("a");
   private final SimulatedReplica b = scenario.startReplica("b");
+
+  /**
+   * Returns the settings of the fallback; {@link StreamFencingScenarioTest} has the default ones.
+   */
+  ClusterSettings createSettings() {
+    return ClusterSettings.TINY.withoutAttachments();
+  }
+
+  /** Returns a number of writes after which a takeover needs eight store requests. */
+  int getSpilledWriteCount() {
+    return 20;
+  }
 
   @Test
   void savesWriteOfResumedHolderAfterItsLogIsCollected() {
@@ -48,7 +60,7 @@ class FencingScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
   void keepsOneHistoryWhenSuccessorPausesAtEachTakeoverRequest(int requestIndex) {
-    scenario.saveWrites(a, 20);
+    scenario.saveWrites(a, getSpilledWriteCount());
     List<HeldRequest> holds = new ArrayList<>();
     scenario.runAtRequest(
         Scenario.matchProtocolRequests(b),
@@ -71,7 +83,7 @@ class FencingScenarioTest {
     scenario.saveWrites(a, 1);
 
     assertThat(scenario.waitForResponse(pausedWrite)).matches(Call::isAcknowledged);
-    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(43);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(getSpilledWriteCount() + 23);
   }
 
   @ParameterizedTest

@@ -19,7 +19,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A successor reads a key while its holder is suspected, and takes it over after the seal. */
 class PrefetchScenarioTest {
   /** With this many writes, some are in a run. */
-  private static final int WRITE_COUNT = 300;
+  private static final int WRITE_COUNT = 1200;
+
+  private static final int MAX_TOMBSTONE_BYTES = 64;
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
   private final SimulatedReplica holder = scenario.startReplica("a");
@@ -37,6 +39,12 @@ class PrefetchScenarioTest {
   void readsNoHeadOrRunBetweenSealAndHeadPut(boolean holderAnswersPings) {
     if (holderAnswersPings) {
       scenario.store.disconnectClient(holder.getAddress());
+      // A stream writer would otherwise save the write for the holder, and no request would wait.
+      scenario.store.addRule(
+          request ->
+              ObjectNames.isSlotName(request.name()) && request.body().size() > MAX_TOMBSTONE_BYTES,
+          StoreFault.TIME_OUT,
+          Duration.ZERO);
     } else {
       scenario.isolateReplica(holder);
     }

@@ -12,6 +12,7 @@ import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
+import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.Slot;
@@ -202,13 +203,28 @@ class StreamScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"THROTTLE, 0", "NONE, 20"})
-  void failsOverWhileListingsFailOrAreSlow(StoreFault fault, long delaySeconds) {
+  void sealsWithTombstonesOnlyAfterListing(StoreFault fault, long delaySeconds) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    scenario.saveWrites(group.holder(), 100);
+    Runnable repairListings = impairListings(fault, Duration.ofSeconds(delaySeconds));
+    group.holder().getProcess().crash();
+    group.writer().getProcess().crash();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(getRoot(group.holder()).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
+
+    repairListings.run();
+
+    scenario.saveWrites(group.successor(), 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"THROTTLE, 0", "NONE, 20"})
+  void failsOverByCloseWhileListingsFailOrAreSlow(StoreFault fault, long delaySeconds) {
     Group group = startAttachedGroup(RARE_ROOTS);
     scenario.saveWrites(group.holder(), 100);
     impairListings(fault, Duration.ofSeconds(delaySeconds));
 
     group.holder().getProcess().crash();
-    group.writer().getProcess().crash();
 
     scenario.saveWrites(group.successor(), 1);
   }
@@ -219,7 +235,6 @@ class StreamScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "rule 16")
   void keepsLogOpenAfterLongGapWhileListingsFail() {
     checkLogStaysOpenWithoutListings(40);
   }
@@ -234,8 +249,8 @@ class StreamScenarioTest {
     assertThat(getRoot(group.holder()).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
   }
 
-  private void impairListings(StoreFault fault, Duration delay) {
-    store.addRule(request -> request.method() == StoreRequest.Method.LIST, fault, delay);
+  private Runnable impairListings(StoreFault fault, Duration delay) {
+    return store.addRule(request -> request.method() == StoreRequest.Method.LIST, fault, delay);
   }
 
   private void crashAndDeleteSegments(Group group, int deletedCount, int laterCount) {
@@ -570,19 +585,24 @@ class StreamScenarioTest {
     assertThat(listSlots()).doesNotContainAnyElementsOf(segments.keySet());
   }
 
-  @Test
-  @ExpectedFailure(message = "objects with erased content")
-  void rejectsDuplicatedSegmentAfterErasure() {
+  @ParameterizedTest
+  @CsvSource({"0, false", "29, false", "0, true", "29, true"})
+  void sweepsSegmentThatIsDuplicatedAfterErasure(int delayMinutes, boolean holderCrashes) {
     Group group = startAttachedGroup(RARE_ROOTS);
     Map<String, Found> segments = saveAndCollectSegments(group);
     long version = completeErasure(group);
+    // The listing that follows the writer's own deletions has ended by then.
+    world.runFor(Duration.ofMinutes(delayMinutes).plusSeconds(30));
+    if (holderCrashes) {
+      group.holder().getProcess().crash();
+    }
 
     // The puts have If-None-Match.
     segments.forEach(store.getObjects()::putIfAbsent);
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isNotEmpty();
+    world.runFor(Duration.ofMinutes(1));
 
-    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version))
-        .as("objects with erased content")
-        .isEmpty();
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
   }
 
   /** Returns segments with a write of {@code KEY}, once their writer has deleted them. */
@@ -611,6 +631,104 @@ class StreamScenarioTest {
   }
 
   @Test
+  void detachesWhenReadOfWriterRootTimesOut() {
+    cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS));
+    SimulatedReplica holder = scenario.startReplica("a");
+    SimulatedReplica writer = scenario.startReplica("c");
+    failRequests(
+        matchRequests(
+            "a", StoreRequest.Method.GET, ObjectNames.getRootName(writer.getLogId())::equals));
+    for (int count = 0; count < 100 && !getRoot(holder).hasAttachment(); count++) {
+      scenario.saveWrites(holder, 1);
+    }
+    AttachmentId unverified = getRoot(holder).getAttachment();
+    assertThat(unverified.getWriterLogId()).isEqualTo(writer.getLogId());
+
+    submitWrites(holder, 40);
+
+    assertThat(getRoot(holder).getAttachment()).isNotEqualTo(unverified);
+  }
+
+  @Test
+  void keepsAttachmentsDuringErasure() {
+    Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
+    submitWrites(group.holder(), 25);
+    AttachmentId attachment = getRoot(group.holder()).getAttachment();
+    ClientWrite erasure =
+        cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true);
+    long version = scenario.saveWrite(group.holder(), erasure).getResponse().getVersion();
+
+    for (int count = 0;
+        count < 250 && cluster.getErasures().findPendingErasure(List.of(KEY)) != null;
+        count++) {
+      submitWrites(group.holder(), 1);
+    }
+
+    assertThat(cluster.getErasures().findPendingErasure(List.of(KEY))).isNull();
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+    assertThat(getRoot(group.holder()).getAttachment())
+        .isEqualTo(attachment)
+        .isNotEqualTo(AttachmentId.getDefaultInstance());
+  }
+
+  @Test
+  void savesBatchesOfRefusedSegmentInRootsAndCompletesErasure() {
+    Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
+    store.addRule(request -> request.body().size() > 60_000, StoreFault.REFUSE_SIZE, Duration.ZERO);
+    for (int count = 0; count < 25; count++) {
+      cluster.submitWrite(group.successor(), scenario.createWrite(KEY_OF_B), Scenario.TIMEOUT);
+      submitWrites(group.holder(), 1);
+    }
+    List<String> refusedNames = new ArrayList<>();
+    store.setFaultSelector(
+        request -> {
+          if (request.body().size() > 60_000) {
+            refusedNames.add(request.name());
+          }
+          return StoreFault.NONE;
+        });
+
+    List<Call> calls =
+        List.of(
+            cluster.submitWrite(
+                group.holder(),
+                cluster.createWrite(KEY, Action.Kind.PUT, 0, 35_000, true),
+                Scenario.TIMEOUT),
+            cluster.submitWrite(
+                group.successor(),
+                cluster.createWrite(KEY_OF_B, Action.Kind.PUT, 0, 35_000, true),
+                Scenario.TIMEOUT));
+    calls.forEach(scenario::waitForResponse);
+    long version = completeErasure(group);
+
+    assertThat(calls).allMatch(Call::isAcknowledged);
+    assertThat(refusedNames).singleElement().matches(ObjectNames::isSlotName);
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+  }
+
+  @Test
+  void writesNoStreamWhileItsDeletionsAreDenied() {
+    Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
+    Runnable allowDeletions =
+        store.addRule(
+            matchRequests("c", StoreRequest.Method.DELETE, name -> true),
+            StoreFault.FORBID,
+            Duration.ZERO);
+    submitWrites(group.holder(), 150);
+    long segmentCount = group.writer().getMetric("stream_segments_total");
+
+    assertThat(submitWrites(group.holder(), 150))
+        .filteredOn(Call::isDone)
+        .allMatch(Call::isAcknowledged);
+    assertThat(group.writer().getMetric("stream_segments_total")).isEqualTo(segmentCount);
+    assertThat(getRoot(group.holder()).getAttachment().getWriterLogId())
+        .isIn(group.holder().getLogId(), group.successor().getLogId());
+
+    allowDeletions.run();
+    world.waitUntil(() -> listSlots().isEmpty(), Duration.ofSeconds(61));
+  }
+
+  @Test
   void attachesOnlyWithinItsZone() {
     cluster.setReplicaSettings(settings -> settings.withStream(StreamSettings.forZone("other")));
     scenario.startReplica("c");
@@ -624,6 +742,7 @@ class StreamScenarioTest {
 
   @Test
   void recoversAttachedLogOnReplicaWithoutStream() {
+    cluster.setReplicaSettings(ClusterSettings::withoutAttachments);
     SimulatedReplica successor = scenario.startReplica("b");
     cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS));
     SimulatedReplica holder = scenario.startReplica("a");
