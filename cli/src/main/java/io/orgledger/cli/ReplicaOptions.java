@@ -76,7 +76,8 @@ final class ReplicaOptions {
   @Option(
       names = "--tls-cert",
       paramLabel = "PEM",
-      description = "A certificate chain. Turns on TLS on both ports.")
+      description =
+          "A certificate chain. Turns on TLS for HTTP and Java clients; peers always use TLS.")
   @Nullable Path certificateChain;
 
   @Option(names = "--tls-key", paramLabel = "PEM", description = "The certificate's private key.")

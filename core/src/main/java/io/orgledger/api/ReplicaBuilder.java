@@ -110,7 +110,10 @@ public final class ReplicaBuilder {
     return this;
   }
 
-  /** Encrypts the peer port. Peers are authenticated either way. Default: no TLS. */
+  /**
+   * Puts the peer port behind a certificate, which encrypts the traffic of Java clients. Replicas
+   * authenticate each other and encrypt their traffic either way. Default: none.
+   */
   public ReplicaBuilder setTls(TlsSettings tls) {
     this.tls = tls;
     return this;

@@ -34,7 +34,8 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's peer port. It opens a connection to an address on first use.
+ * A replica's peer port. It opens a connection to an address on first use. A configured certificate
+ * adds a layer of TLS around the {@link Handshake}, for peers and clients alike.
  *
  * <p>An ownership message instead uses the connection that carried the latest one from its target.
  * An answer then needs no second handshake, and carries the acknowledgements of TCP and {@link

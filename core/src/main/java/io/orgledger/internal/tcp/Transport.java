@@ -12,7 +12,6 @@ import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
@@ -66,10 +65,8 @@ public final class Transport {
     NetClientOptions options =
         new NetClientOptions().setConnectTimeout(CONNECT_TIMEOUT_MILLIS).setTcpKeepAlive(true);
     if (tls != null) {
+      // This side keeps the JDK's TLS, since BoringSSL accepts no server key on the curve P-521.
       options.setSsl(true).setHostnameVerificationAlgorithm("HTTPS");
-      if (OpenSSLEngineOptions.isAvailable()) {
-        options.setSslEngineOptions(new OpenSSLEngineOptions());
-      }
       if (tls.trustedCertificates() != null) {
         options.setTrustOptions(
             new PemTrustOptions().addCertPath(tls.trustedCertificates().toString()));

@@ -362,9 +362,11 @@ class TcpNetworkTest {
     assertThat(input.getHeldBytes()).isZero();
   }
 
-  @Test
-  void verifiesTheNameAndAuthorityOfACertificate(@TempDir Path directory) throws Exception {
-    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test");
+  @ParameterizedTest
+  @ValueSource(strings = {"secp256r1", "secp521r1"})
+  void verifiesTheNameAndAuthorityOfACertificate(String curve, @TempDir Path directory)
+      throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "replicas.test", curve);
     TlsSettings untrusting = TlsSettings.forReplica(files.certificate(), files.privateKey());
     TlsSettings tls = untrusting.withTrustedCertificates(files.certificate());
     TestPeer receiver = createPeer(bucket, tls, false);

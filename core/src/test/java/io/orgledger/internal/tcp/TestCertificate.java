@@ -12,6 +12,11 @@ public record TestCertificate(Path keyStore, Path certificate, Path privateKey) 
   private static final String PASSWORD = "test-password";
 
   public static TestCertificate createCertificate(Path directory, String dnsName) throws Exception {
+    return createCertificate(directory, dnsName, "secp256r1");
+  }
+
+  static TestCertificate createCertificate(Path directory, String dnsName, String curve)
+      throws Exception {
     Path storePath = directory.resolve("store.p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     Process process =
@@ -22,6 +27,8 @@ public record TestCertificate(Path keyStore, Path certificate, Path privateKey) 
                 "test",
                 "-keyalg",
                 "EC",
+                "-groupname",
+                curve,
                 "-dname",
                 "CN=test",
                 "-ext",
