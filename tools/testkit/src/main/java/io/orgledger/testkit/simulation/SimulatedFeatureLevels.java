@@ -29,9 +29,9 @@ public final class SimulatedFeatureLevels {
   /** Returns the level of the cluster, which no process exceeds. */
   public FeatureLevel getLevel() {
     Found stored = world.getStore().getObjects().get(ObjectNames.CLUSTER);
-    return stored == null
+    return stored == null || ObjectFormat.getVersion(stored.body()) > 2
         ? FeatureLevel.LATEST
-        : FeatureLevel.of(ObjectFormat.getVersion(stored.body()));
+        : FeatureLevel.LEVEL_2;
   }
 
   /**
