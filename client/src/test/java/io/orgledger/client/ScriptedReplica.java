@@ -2,7 +2,7 @@ package io.orgledger.client;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The real server side of the client protocol, in front of an engine that a test controls. */
-public final class ScriptedReplica implements Engine {
+public final class ScriptedReplica implements ReplicaProtocol {
   public final EventLoop loop = new EventLoop(Throwable::printStackTrace, true);
   public final Member member;
   final BlockingQueue<PrefetchHint> hints = new LinkedBlockingQueue<>();

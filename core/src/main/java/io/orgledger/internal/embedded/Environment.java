@@ -3,7 +3,7 @@ package io.orgledger.internal.embedded;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.store.ObjectStore;
@@ -37,6 +37,6 @@ public interface Environment {
       boolean hasImportMarkers,
       Network network,
       String address,
-      Consumer<Engine> serveClients,
+      Consumer<ReplicaProtocol> serveClients,
       Runnable closeNetwork) {}
 }

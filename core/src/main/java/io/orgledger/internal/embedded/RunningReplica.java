@@ -14,8 +14,8 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
-import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.ReplicaNode;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * of those to stopped: by {@link #close}, by the engine's fatal error, or by an exception on the
  * protocol thread.
  */
-final class RunningReplica implements Engine.Listener, Watchdog.Listener {
+final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
 
   /** How long the protocol thread may take to stop. */

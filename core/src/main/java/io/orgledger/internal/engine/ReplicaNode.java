@@ -30,8 +30,11 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.stream.SlotScan;
+import io.orgledger.internal.stream.StreamHostInbox;
+import io.orgledger.internal.stream.StreamHostService;
 import io.orgledger.internal.stream.StreamPeers;
 import io.orgledger.internal.stream.StreamService;
+import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>RUNNING, DRAINING or LEAVING to STOPPED: a fatal error.
  * </ul>
  */
-public final class ReplicaNode implements Engine {
+public final class ReplicaNode implements ReplicaProtocol {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
   /** The end of a drain's timeout, which is for the last requests, the last commit and the seal. */
@@ -76,6 +79,7 @@ public final class ReplicaNode implements Engine {
 
   private final Scheduler scheduler;
   private final MembershipLifecycle membership;
+  private final StreamHostInbox streamHosts;
   private final StreamService streams;
   private final LogEngine engine;
   private final Router router;
@@ -119,14 +123,10 @@ public final class ReplicaNode implements Engine {
     metrics.setMemoryBudget(memory);
     var uploads = new FencedUploadStore(store, scheduler, this::findReadBarrier);
     var stores = new StoreScheduler(uploads, store, scheduler, metrics);
-    streams =
-        new StreamService(
-            scheduler,
-            stores,
-            new MembershipPeers(membership),
-            settings.log().stream(),
-            memory,
-            metrics);
+    var peers = new MembershipPeers(membership);
+    StreamSettings streamSettings = settings.log().stream();
+    streamHosts = new StreamHostService(scheduler, stores, peers, streamSettings, memory, metrics);
+    streams = new StreamService(scheduler, stores, peers, streamSettings, streamHosts, metrics);
     engine =
         new LogEngine(
             scheduler,
@@ -412,10 +412,12 @@ public final class ReplicaNode implements Engine {
 
     @Override
     public void onMessage(long senderLogId, OwnershipMessage message) {
-      if (message.hasStream()) {
-        streams.onMessage(senderLogId, message.getStream());
-      } else {
+      if (!message.hasStream()) {
         router.onMessage(senderLogId, message);
+      } else if (StreamHostInbox.isRecipient(message.getStream())) {
+        streamHosts.onMessage(senderLogId, message.getStream());
+      } else {
+        streams.onMessage(message.getStream());
       }
     }
 

@@ -1,7 +1,7 @@
 package io.orgledger.internal.tcp;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.tcp.ClientAccess.Level;
@@ -15,10 +15,10 @@ final class ClientServer {
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Engine engine;
+  private final ReplicaProtocol engine;
   private final ClientAccess access;
 
-  ClientServer(EventLoop loop, Transport transport, Engine engine, ClientAccess access) {
+  ClientServer(EventLoop loop, Transport transport, ReplicaProtocol engine, ClientAccess access) {
     this.loop = loop;
     this.transport = transport;
     this.engine = engine;

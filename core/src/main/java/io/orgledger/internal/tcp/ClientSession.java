@@ -6,7 +6,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -26,7 +26,7 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
   private static final int MAX_TIMEOUT_MILLIS = 60_000;
 
   private final Scheduler loop;
-  private final Engine engine;
+  private final ReplicaProtocol engine;
   private final ClientAccess access;
   private final Level level;
   private final FrameChannel connection;
@@ -38,7 +38,11 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
    * Creates a session that answers on {@code connection} and has the permissions of {@code level}.
    */
   public ClientSession(
-      Scheduler loop, Engine engine, ClientAccess access, Level level, FrameChannel connection) {
+      Scheduler loop,
+      ReplicaProtocol engine,
+      ClientAccess access,
+      Level level,
+      FrameChannel connection) {
     this.loop = loop;
     this.engine = engine;
     this.access = access;

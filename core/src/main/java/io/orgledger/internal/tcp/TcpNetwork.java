@@ -6,7 +6,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.engine.Engine;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.loop.WarningLog;
@@ -162,7 +162,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   /** Accepts Java clients from now on. Any thread. */
-  public void serveClients(Engine engine, ClientAccess access) {
+  public void serveClients(ReplicaProtocol engine, ClientAccess access) {
     clientPolicy = new ClientServer(loop, transport, engine, access).createPolicy(isLoopback);
   }
 

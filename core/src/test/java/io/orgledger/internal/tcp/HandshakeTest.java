@@ -64,19 +64,19 @@ class HandshakeTest {
 
   @Test
   void encryptsPayloadWithoutCertificate() throws Exception {
-    StringBuffer proxiedHex = new StringBuffer();
+    List<String> proxiedHex = new CopyOnWriteArrayList<>();
     String proxyAddress =
         receiver.startProxy(
             new CopyOnWriteArrayList<>(),
             bytes -> {
-              proxiedHex.append(HexFormat.of().formatHex(bytes.getBytes()));
+              proxiedHex.add(HexFormat.of().formatHex(bytes.getBytes()));
               return bytes;
             });
 
     sender.sendMessages(proxyAddress, List.of(createMessage(400)));
 
     assertThat(receiver.events.take()).isEqualTo(createMessage(400));
-    assertThat(proxiedHex).doesNotContain("00".repeat(16));
+    assertThat(String.join("", proxiedHex)).doesNotContain("00".repeat(16));
   }
 
   @Test

@@ -7,8 +7,8 @@ import io.orgledger.api.Empty;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
-import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.time.TimeSource;
@@ -38,7 +38,7 @@ final class ModelFleet {
 
   private final List<Node> nodes = new ArrayList<>();
 
-  record Node(String name, SimulatedProcess process, Engine engine, Metrics metrics) {}
+  record Node(String name, SimulatedProcess process, ReplicaProtocol engine, Metrics metrics) {}
 
   ModelFleet(SimulatedWorld world, int replicaCount, EngineSettings settings) {
     for (int index = 0; index < replicaCount; index++) {
@@ -60,7 +60,7 @@ final class ModelFleet {
             process.getNetwork(),
             metrics,
             TimeSource.DEFAULT_MAX_SKEW);
-    Engine engine =
+    ReplicaProtocol engine =
         factory.createNode(
             factory.createMembership(MembershipSettings.of(name, name)),
             Application.newBuilder().addAll(Ledger.newApplication()).addCommand(PRELOAD).build(),
@@ -85,7 +85,7 @@ final class ModelFleet {
     return nodes.stream().mapToLong(n -> n.metrics.getValues().getOrDefault(series, 0L)).sum();
   }
 
-  private static final class FailOnErrorListener implements Engine.Listener {
+  private static final class FailOnErrorListener implements ReplicaProtocol.Listener {
     @Override
     public void onReady() {}
 

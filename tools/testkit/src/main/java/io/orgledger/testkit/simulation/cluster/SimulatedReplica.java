@@ -4,8 +4,8 @@ import io.orgledger.api.Application;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
-import io.orgledger.internal.engine.Engine;
 import io.orgledger.internal.engine.ReplicaNode;
+import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.proto.Request;
@@ -222,7 +222,7 @@ public final class SimulatedReplica {
     process.crash();
   }
 
-  private final class Listener implements Engine.Listener {
+  private final class Listener implements ReplicaProtocol.Listener {
     @Override
     public void onReady() {
       world.traceEvent(() -> "%s is ready with log %016x".formatted(getAddress(), getLogId()));

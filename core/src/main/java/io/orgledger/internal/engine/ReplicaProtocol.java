@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** The protocol of one replica. All calls and callbacks are on the protocol thread. */
-public interface Engine {
+public interface ReplicaProtocol {
   void start(Listener listener);
 
   /**
