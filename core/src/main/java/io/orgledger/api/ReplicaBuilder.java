@@ -260,6 +260,7 @@ public final class ReplicaBuilder {
    * @deprecated every replica uses the commit stream whenever its load and its peers allow it
    */
   @Deprecated
+  @SuppressWarnings("InlineMeSuggester") // Callers should delete the call.
   public ReplicaBuilder setCommitStreamEnabled(boolean commitStreamEnabled) {
     return this;
   }
