@@ -16,6 +16,8 @@ The journal records why the system is as it is: each problem, the options with t
 | --- | --- | --- |
 | [commit-path](decisions/commit/commit-path.md) | Commit interval, hedging, spill size and checkpoint period | Current for root commits |
 | [commit-stream](decisions/commit/commit-stream.md) | Replicas share one put through a commit stream | Current |
+| [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
+| [stream-by-default](decisions/commit/stream-by-default.md) | The stream is always on; erasures, refused objects and denied requests under it | Current |
 | [erasure](decisions/commit/erasure.md) | An erasure deletes every copy, and survives crashes | Current |
 | [late-put-after-erasure](decisions/commit/late-put-after-erasure.md) | Placeholders and tombstones keep delayed puts from storing erased content | Current |
 | [log-layout](decisions/commit/log-layout.md) | Runs are written from memory, never read back | Current |

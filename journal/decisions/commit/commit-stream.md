@@ -53,7 +53,7 @@ The first wording of the rules had these faults.
 | Choosing a writer | Compute the number of streams from gossiped loads and zones; or ask in one fixed order, and let a full writer refuse | The second. Views and member objects stay as they are |
 | Names of slots | A prefix of their own; or the writer's log | The log. Shards, the audit trail and the LIST of a retirement then cover them, and a fleet without streams sends no further request |
 | A read of a root that changes faster than slots can be read, as a suspect's does | Start over without bound; or accept the second successor of the first root | The second. That root was built after the read began. `retention.pml` checks it, and fails if the first successor is accepted |
-| Erasure | Wait until every pin has passed a barrier, twice; or end the stream | End it. A delayed message could otherwise put an erased write into a new segment. Each erasure therefore costs the fleet about a second of root commits |
+| Erasure | Wait until every pin has passed a barrier, twice; or end the stream | End it. A delayed message could otherwise put an erased write into a new segment. Each erasure therefore cost the fleet about a second of root commits. [Superseded](stream-by-default.md) by the barrier |
 | A writer that resumes after its seal | Its segment puts are conditional, but on an empty slot | They pass the `UploadGate` like runs |
 
 `retention.pml` adds the deletion of runs that a batch references, checkpoints and custody: 46 million states without a violation, and 5 mutants that fail.

@@ -586,23 +586,24 @@ class StreamScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "29, false", "0, true", "29, true"})
-  void sweepsSegmentThatIsDuplicatedAfterErasure(int delayMinutes, boolean holderCrashes) {
+  @ValueSource(booleans = {false, true})
+  void sweepsSegmentThatIsDuplicatedAfterErasure(boolean holderCrashes) {
     Group group = startAttachedGroup(RARE_ROOTS);
     Map<String, Found> segments = saveAndCollectSegments(group);
     long version = completeErasure(group);
-    // The listing that follows the writer's own deletions has ended by then.
-    world.runFor(Duration.ofMinutes(delayMinutes).plusSeconds(30));
+    // The listing that follows the writer's own deletions ends in this time.
+    world.runFor(Duration.ofSeconds(30));
     if (holderCrashes) {
       group.holder().getProcess().crash();
     }
 
-    // The puts have If-None-Match.
-    segments.forEach(store.getObjects()::putIfAbsent);
-    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isNotEmpty();
-    world.runFor(Duration.ofMinutes(1));
-
-    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+    for (Duration nextSweepDelay : List.of(Duration.ofMinutes(1), Duration.ofMinutes(29))) {
+      // The puts have If-None-Match.
+      segments.forEach(store.getObjects()::putIfAbsent);
+      assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isNotEmpty();
+      world.runFor(nextSweepDelay);
+      assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+    }
   }
 
   /** Returns segments with a write of {@code KEY}, once their writer has deleted them. */
