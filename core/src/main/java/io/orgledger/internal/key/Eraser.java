@@ -28,6 +28,7 @@ final class Eraser {
 
   private final Checkpointer checkpointer;
   private final FleetPurger purger;
+  private final PageSweeper pageSweeper;
   private final SweepSchedule sweeps;
   private final Metrics.Counter completionCount;
   private final Map<HeldKey, Entry> entries = new LinkedHashMap<>();
@@ -46,9 +47,15 @@ final class Eraser {
     }
   }
 
-  Eraser(Scheduler scheduler, Checkpointer checkpointer, FleetPurger purger, Metrics metrics) {
+  Eraser(
+      Scheduler scheduler,
+      Checkpointer checkpointer,
+      FleetPurger purger,
+      PageSweeper pageSweeper,
+      Metrics metrics) {
     this.checkpointer = checkpointer;
     this.purger = purger;
+    this.pageSweeper = pageSweeper;
     sweeps = new SweepSchedule(scheduler);
     completionCount = metrics.getCounter("erasures_completed_total");
     metrics.setGauge("erasures_pending", entries::size);
@@ -138,7 +145,10 @@ final class Eraser {
     if (!purging) {
       sweeps
           .takeDueSweeps(MAX_PURGED_KEY_COUNT - purges.size(), held -> !entries.containsKey(held))
-          .forEach((held, version) -> purges.put(held, new KeyState.PurgeLogs(version, () -> {})));
+          .forEach(
+              (held, version) ->
+                  purges.put(
+                      held, new KeyState.PurgeLogs(version, () -> pageSweeper.sweepPages(held))));
     }
     if (!purges.isEmpty()) {
       purgeLogs(purges);

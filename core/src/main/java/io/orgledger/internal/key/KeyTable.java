@@ -146,7 +146,8 @@ public final class KeyTable {
             memory,
             metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
-    eraser = new Eraser(scheduler, checkpointer, purger, metrics);
+    var pageSweeper = new PageSweeper(scheduler, backgroundStore, stateStore);
+    eraser = new Eraser(scheduler, checkpointer, purger, pageSweeper, metrics);
     var logScheduler = new ScopedScheduler(scheduler, lifetime);
     var expiredResults = new ExpiredResultRemover(logScheduler, loader, checkpointer);
     format1Erasures =

@@ -55,6 +55,23 @@ public record PageCollector(PageStore pages, String key) {
     readLayout((head, layout) -> collectEarlierRounds(head.getRound(), layout, onDone), onDone);
   }
 
+  /** Deletes those {@code names} up to {@code round} that the head does not reach. */
+  public void collectListed(long round, List<String> names) {
+    readLayout(
+        (head, layout) ->
+            PageAuditor.findPages(
+                pages,
+                key,
+                layout,
+                audit ->
+                    pages.deleteObjects(
+                        names.stream()
+                            .filter(name -> audit.isCollectable(name, round + 1))
+                            .toList(),
+                        () -> {})),
+        () -> {});
+  }
+
   /**
    * Deletes the unreachable pages of every round, except the {@code unpublished} ones, and reports
    * whether it could. Only the holder of {@code round} may call this, and it must start no

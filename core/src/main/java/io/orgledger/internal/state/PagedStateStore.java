@@ -211,6 +211,11 @@ public final class PagedStateStore implements StateStore {
     new PageCollector(pages, key).collectFromHead(onDone);
   }
 
+  @Override
+  public void collectListedPages(String key, long round, List<String> listedNames) {
+    new PageCollector(pages, key).collectListed(round, listedNames);
+  }
+
   /** Reads and verifies every page that {@code snapshot} reaches, bypassing the cache. */
   public void verifyPages(String key, Snapshot snapshot, Consumer<PageAuditor.Audit> callback)
       throws CorruptObjectException {

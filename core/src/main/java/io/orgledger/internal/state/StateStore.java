@@ -53,4 +53,11 @@ public interface StateStore {
 
   /** Deletes the pages of earlier rounds that the head of {@code key} does not reach. */
   void collectPages(String key, Runnable onDone);
+
+  /**
+   * Deletes those {@code listedNames} up to {@code round} that the head of {@code key} does not
+   * reach. Since the listing, the holder of {@code round} must have been without a checkpoint and a
+   * merge.
+   */
+  void collectListedPages(String key, long round, List<String> listedNames);
 }

@@ -7,6 +7,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.CorruptionReporter;
+import io.orgledger.internal.log.ErasureSweeps;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RootRegister;
@@ -108,7 +109,16 @@ final class LogRetirer {
             () -> {
               retiredCount.increment();
               membership.reportRetired(logId);
+              ErasureSweeps.DELAYS_NANOS.forEach(
+                  delayNanos -> scheduler.schedule(delayNanos, () -> sweepObjects(logId)));
             },
             () -> scheduler.schedule(PINNED_RETRY_NANOS, () -> deleteObjects(logId)));
+  }
+
+  /** No erasure looks into a retired log, where a delayed put of its writer can still land. */
+  private void sweepObjects(long logId) {
+    if (store.isActive()) {
+      new SegmentCollector(store).deleteRetiredObjects(logId, runId -> true, () -> {}, () -> {});
+    }
   }
 }

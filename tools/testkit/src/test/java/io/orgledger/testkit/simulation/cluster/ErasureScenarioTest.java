@@ -12,7 +12,6 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.Uploader;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
@@ -25,6 +24,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an erasure the key gets no request, and every object is searched for its content. */
@@ -346,6 +346,45 @@ class ErasureScenarioTest {
     assertThat(listContent()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"pages/, false", "pages/, true", "/run-, false", "/run-, true"})
+  void sweepsDelayedPutIfStoreIgnoresItsCondition(String namePart, boolean isWriterDead) {
+    var put = holdContentPut(namePart).getRequest();
+    if (isWriterDead) {
+      a.getProcess().crash();
+    }
+    scenario.world.runFor(Duration.ofSeconds(5));
+    erase(b);
+    assertErasedInTime();
+
+    // MinIO accepts If-Match for an absent object.
+    scenario.store.getObjects().put(put.name(), new Found(put.body(), "late-put"));
+    assertThat(listContent()).containsExactly(put.name());
+    scenario.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(listContent()).isEmpty();
+  }
+
+  @Test
+  void sweepKeepsPagesOfCheckpointWhoseHeadPutIsPending() {
+    spreadContent(ClusterSettings.DEFAULT);
+    erase(a);
+    assertErasedInTime();
+    scenario.world.runFor(Duration.ofSeconds(50));
+    scenario.injectFault(request -> request.isPut(HEAD_NAME), Integer.MAX_VALUE, StoreFault.FAIL);
+    saveLargeWrites(a);
+    scenario.world.runFor(Duration.ofSeconds(3));
+    List<String> pageNames =
+        scenario.store.getObjects().keySet().stream()
+            .filter(name -> name.startsWith(ObjectNames.getPagePrefix(KEY)))
+            .toList();
+    assertThat(pageNames).isNotEmpty();
+
+    scenario.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(scenario.store.getObjects().keySet()).containsAll(pageNames);
+  }
+
   @Test
   void rejectsPagePutOfDeadHolderAfterCompletion() {
     assertPutOfDeadHolderIsRejected(ObjectNames.PAGE_PREFIX);
@@ -416,7 +455,8 @@ class ErasureScenarioTest {
                 request.clientAddress().equals("a")
                     && request.isPut("")
                     && request.name().contains(namePart)
-                    && !Uploader.isPlaceholder(request.body()));
+                    // Excludes placeholders, and pages that have only request ids.
+                    && request.body().size() >= 40_000);
     while (!put.isCaptured()) {
       ClientWrite write = scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 40_000, true);
       scenario.saveWrite(a, write);
