@@ -43,6 +43,7 @@ class ArchitectureTest {
           "requestid",
           "state",
           "quarantine",
+          "format1",
           "execution",
           "placement",
           "stream",
@@ -119,7 +120,7 @@ class ArchitectureTest {
     noClasses()
         .that(resideInAnyPackage(toPackageNames(PROTOCOL_PACKAGES)))
         .and()
-        .resideOutsideOfPackage(INTERNAL + "execution")
+        .resideOutsideOfPackages(INTERNAL + "format1", INTERNAL + "execution")
         .should()
         .dependOnClassesThat(resideInAPackage(API))
         .check(CLASSES);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImportFile {
   private final Path file;
+  private final Format1Owner format1Owner;
   private final Set<Long> repeatedOrgs = new HashSet<>();
   private final List<String> manifestProblems = new ArrayList<>();
   private final ExportVerifier verifier = new ExportVerifier(manifestProblems::add);
@@ -47,7 +48,8 @@ final class ImportFile {
   }
 
   /** Reads {@code file} once, for what depends on all of its lines. */
-  ImportFile(Path file) throws IOException {
+  ImportFile(Path file, Format1Owner format1Owner) throws IOException {
+    this.format1Owner = format1Owner;
     this.file = file;
     // Sorts hashes, which take 16 MB for 2 million organizations.
     LongStream.Builder builder = LongStream.builder();
@@ -83,6 +85,10 @@ final class ImportFile {
 
   boolean isExport() {
     return verifier.isExport();
+  }
+
+  Format1Owner getFormat1Owner() {
+    return format1Owner;
   }
 
   boolean hasFormat1Lines() {

@@ -8,7 +8,7 @@ import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.backup.Totals.Count;
 import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import io.orgledger.json.JsonFields;
-import io.orgledger.ledger.Format1Audit;
+import io.orgledger.ledger.format1.Format1Audit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
@@ -101,7 +101,7 @@ final class ImportPass {
           try {
             JsonFields line = JsonFields.parseObject(part.json());
             if (part.kind() == Part.Kind.SNAPSHOT) {
-              SnapshotFormat.applyLine(line, transaction, orgTotals);
+              SnapshotFormat.applyLine(line, transaction, file.getFormat1Owner(), orgTotals);
             } else {
               migration.applyLine(line, part);
             }
@@ -115,7 +115,9 @@ final class ImportPass {
       throw new UncheckedIOException("cannot be read from the file: " + e.getMessage(), e);
     }
     transaction.forEachEntry(orgTotals::addEntry);
-    if (org.first().kind() == Part.Kind.SNAPSHOT && org.first().checksum() == null) {
+    if (org.first().kind() == Part.Kind.SNAPSHOT
+        && org.first().checksum() == null
+        && file.getFormat1Owner() == Format1Owner.INFERRED) {
       Format1Audit.checkState(transaction);
     }
   }

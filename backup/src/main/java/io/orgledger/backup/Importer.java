@@ -15,8 +15,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Importer {
   private final StoreAccessSettings settings;
   private final BackupListener listener;
+  private final Format1Owner format1Owner;
 
   public Importer(StoreAccessSettings settings, BackupListener listener) {
+    this(settings, listener, Format1Owner.INFERRED);
+  }
+
+  public Importer(
+      StoreAccessSettings settings, BackupListener listener, Format1Owner format1Owner) {
+    this.format1Owner = format1Owner;
     this.settings = settings;
     this.listener = listener;
   }
@@ -55,7 +62,7 @@ public final class Importer {
   }
 
   private ImportFile openFile(Path path) throws IOException {
-    ImportFile file = new ImportFile(path);
+    ImportFile file = new ImportFile(path, format1Owner);
     if (file.hasFormat1Lines()) {
       listener.onProblem(
           "warning: an export of format 1 has no checksums and no manifest, so missing lines and"

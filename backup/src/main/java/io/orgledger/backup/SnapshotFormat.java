@@ -10,7 +10,7 @@ import io.orgledger.api.Timer;
 import io.orgledger.backup.Totals.Count;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
-import io.orgledger.ledger.Format1Results;
+import io.orgledger.ledger.format1.Format1Results;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.time.Instant;
 import java.util.Base64;
@@ -126,7 +126,8 @@ final class SnapshotFormat {
     }
   }
 
-  static void applyLine(JsonFields line, ImportTransaction transaction, Totals totals) {
+  static void applyLine(
+      JsonFields line, ImportTransaction transaction, Format1Owner owner, Totals totals) {
     JsonFields snapshot =
         line.allowOnly("org", "part", "more", SNAPSHOT_MEMBER, LineChecksum.MEMBER)
             .getObject(SNAPSHOT_MEMBER);
@@ -146,16 +147,24 @@ final class SnapshotFormat {
     if (snapshot.getBoolean("paused")) {
       transaction.setPaused(true);
     }
-    snapshot.getObjects("items").forEach(item -> restoreItem(item, format, transaction, totals));
+    snapshot
+        .getObjects("items")
+        .forEach(item -> restoreItem(item, format, owner, transaction, totals));
   }
 
   private static void restoreItem(
-      JsonFields item, long format, ImportTransaction transaction, Totals totals) {
+      JsonFields item,
+      long format,
+      Format1Owner owner,
+      ImportTransaction transaction,
+      Totals totals) {
     if (item.has("request")) {
       SavedRequest request = parseRequest(item);
       if (format == 1) {
         transaction.restoreFormat1Request(
-            request, Format1Results.isErased(transaction, request.result()));
+            request,
+            owner == Format1Owner.INFERRED
+                && Format1Results.isErased(transaction, request.result()));
       } else {
         transaction.restoreRequest(request);
       }
@@ -172,7 +181,7 @@ final class SnapshotFormat {
               item.getInteger("erasure"),
               getTime(item, "start_ms"),
               item.has("completion_ms") ? getTime(item, "completion_ms") : null));
-    } else if (format == 1) {
+    } else if (format == 1 && owner == Format1Owner.INFERRED) {
       transaction.restoreFormat1Entry(new Entry(item.getText("entry"), decodeBytes(item, "value")));
     } else {
       transaction.restoreEntry(new Entry(item.getText("entry"), decodeBytes(item, "value")));

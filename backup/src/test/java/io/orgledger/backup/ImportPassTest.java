@@ -134,6 +134,6 @@ class ImportPassTest {
           public void onProgress(long orgCount) {}
         };
     return new ImportPass(writer, concurrency, /* dryRun= */ false, listener)
-        .importOrgs(new ImportFile(path));
+        .importOrgs(new ImportFile(path, Format1Owner.INFERRED));
   }
 }

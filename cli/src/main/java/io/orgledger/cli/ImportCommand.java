@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
+import io.orgledger.backup.Format1Owner;
 import io.orgledger.backup.Importer;
 import io.orgledger.backup.Totals;
 import io.orgledger.backup.Totals.Count;
@@ -47,6 +48,13 @@ final class ImportCommand implements Callable<Integer> {
           "Import the intact organizations of a damaged or incomplete export. Still exits with 1.")
   boolean incompleteAllowed;
 
+  @Option(
+      names = "--format1-owner",
+      paramLabel = "OWNER",
+      description =
+          "inferred, or application if release 0.1.0 ran without the ledger: no entry of it is then taken for the ledger's. Default: inferred.")
+  Format1Owner format1Owner = Format1Owner.INFERRED;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -57,7 +65,7 @@ final class ImportCommand implements Callable<Integer> {
     if (dryRun && location.getClusterId() != null) {
       StoreReader.open(location).close();
     }
-    Importer importer = new Importer(backup.getSettings(), backup);
+    Importer importer = new Importer(backup.getSettings(), backup, format1Owner);
     Totals totals =
         dryRun ? importer.checkFile(file) : importer.importFile(file, location, incompleteAllowed);
     if (!dryRun

@@ -6,12 +6,9 @@ import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.Pauses;
 import io.orgledger.api.Query;
 import io.orgledger.api.RequestId;
-import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
-import io.orgledger.internal.bucket.MemberAddresses;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Resumes keys through the store and the replicas' peer port, so a fleet needs no HTTP API. */
-final class PeerResumer implements AutoCloseable {
+final class PeerResumer {
   private static final Query<Empty, PauseState> GET_PAUSE_STATE =
       Query.of(
           "pause_state",
@@ -38,24 +35,12 @@ final class PeerResumer implements AutoCloseable {
   private long successCount;
   private long failureCount;
 
-  /** Adds the store's members to {@code clientBuilder} as seeds. */
   PeerResumer(
-      StoreLocation location,
-      OrgledgerClient.Builder clientBuilder,
-      Set<String> excludedKeys,
-      PrintWriter err)
-      throws IOException {
+      OrgledgerClient client, StoreReader reader, Set<String> excludedKeys, PrintWriter err) {
+    this.client = client;
+    this.reader = reader;
     this.excludedKeys = excludedKeys;
     this.err = err;
-    MemberAddresses.Listing members = MemberAddresses.listAddresses(location);
-    if (members.addresses().isEmpty()) {
-      throw new IOException("no replica runs in " + location + ": start one, which takes the keys");
-    }
-    members.addresses().forEach(clientBuilder::addSeed);
-    // A replica of another cluster may have the address of a dead member.
-    clientBuilder.setClusterId(members.clusterId());
-    reader = StoreReader.open(location);
-    client = clientBuilder.build();
   }
 
   BulkWriter.Outcome resumeAll() {
@@ -116,11 +101,5 @@ final class PeerResumer implements AutoCloseable {
                 keys.get(index) + ": " + result.errorCode() + ": " + result.errorMessage()));
       }
     }
-  }
-
-  @Override
-  public void close() {
-    client.close();
-    reader.close();
   }
 }

@@ -2,7 +2,8 @@ package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.TlsSettings;
+import io.orgledger.api.StoreLocation;
+import io.orgledger.api.StoreReader;
 import io.orgledger.client.OrgledgerClient;
 import io.orgledger.internal.bucket.MemberAddresses;
 import io.orgledger.ledger.value.Identifiers;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -40,6 +40,7 @@ import picocli.CommandLine.Spec;
 final class ResumeCommand implements Callable<Integer> {
   @Mixin ApiOptions options;
   @Mixin StoreOptions store;
+  @Mixin PeerOptions peers;
 
   @Parameters(paramLabel = "ORG", description = "The organizations to resume.")
   List<String> orgs = new ArrayList<>();
@@ -52,15 +53,6 @@ final class ResumeCommand implements Callable<Integer> {
       paramLabel = "ORG",
       description = "Leave this organization paused. It must exist. May be repeated.")
   List<String> excludedOrgs = new ArrayList<>();
-
-  @Option(names = "--tls", description = "With --store: use TLS. --tls-ca implies it.")
-  boolean tlsRequested;
-
-  @Option(
-      names = "--tls-server-name",
-      paramLabel = "NAME",
-      description = "With --store: the name in the replicas' certificates. Default: their hosts.")
-  @Nullable String serverName;
 
   @Spec CommandSpec spec;
 
@@ -90,15 +82,11 @@ final class ResumeCommand implements Callable<Integer> {
   }
 
   private BulkWriter.Outcome resumeThroughPeers(Set<String> excluded) throws IOException {
-    OrgledgerClient.Builder client = OrgledgerClient.newBuilder();
-    if (options.apiToken != null) {
-      client.setToken(options.apiToken.strip());
-    }
-    if (tlsRequested || options.trustedCertificates != null || serverName != null) {
-      client.setTls(new TlsSettings(null, null, options.trustedCertificates, serverName));
-    }
-    try (var resumer =
-        new PeerResumer(store.getLocation(), client, excluded, spec.commandLine().getErr())) {
+    StoreLocation location = store.getLocation();
+    try (OrgledgerClient client =
+            peers.openClient(location, options.apiToken, options.trustedCertificates);
+        StoreReader reader = StoreReader.open(location)) {
+      var resumer = new PeerResumer(client, reader, excluded, spec.commandLine().getErr());
       for (String org : excludedOrgs) {
         checkExcludedOrg(org, resumer.readPauseState(org));
       }

@@ -11,7 +11,6 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.backup.BackupListener;
 import io.orgledger.backup.Importer;
 import io.orgledger.emulator.admin.RequestType;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -162,7 +161,6 @@ class DamagedExportTest {
   }
 
   @Test
-  @ExpectedFailure(message = "has no intact job")
   void importsFormat1ApplicationWithCommandNamedLikeTheLedgers() throws IOException {
     List<String> lines =
         Files.readAllLines(FORMAT_1_EXPORT).stream()
@@ -171,7 +169,8 @@ class DamagedExportTest {
             .toList();
 
     assertThat(lines).isNotEmpty();
-    expectJson(0, importLines(lines));
+    assertRefused(lines, "has no intact job");
+    expectJson(0, importLines(lines, "--format1-owner=application"));
   }
 
   @Test

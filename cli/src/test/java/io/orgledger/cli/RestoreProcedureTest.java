@@ -7,9 +7,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.orgledger.api.Codec;
-import io.orgledger.api.Entry;
-import io.orgledger.api.StoreWriter;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.harness.ExpectedFailure;
@@ -264,21 +261,6 @@ class RestoreProcedureTest extends RestoreFixture {
                 .asText())
         .as("the id that format 1 sends")
         .isEqualTo("msg_" + HexFormat.of().formatHex(digest, 0, 16));
-  }
-
-  @Test
-  @ExpectedFailure(message = "the first invoice number")
-  void ignoresAFormat1ApplicationEntryNamedN() throws Exception {
-    try (StoreWriter writer = StoreWriter.open(target.getLocation())) {
-      writer
-          .importKey(
-              "acme",
-              content -> content.restoreFormat1Entry(new Entry("N", Codec.LONG.encode(41L))))
-          .join();
-    }
-    target.startReplica();
-
-    assertThat(createInvoice(target, "acme", "i")).as("the first invoice number").isEqualTo(1);
   }
 
   private CommandResult importFormat1Org(String org) throws IOException {

@@ -7,6 +7,7 @@ import io.orgledger.internal.embedded.NetworkedEnvironment;
 import io.orgledger.internal.embedded.ReplicaSettings;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.execution.Format1Claim;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
@@ -37,6 +38,7 @@ public final class ReplicaBuilder {
   private final Application.Builder application =
       Application.newBuilder()
           .addCommand(Pauses.RESUME)
+          .addCommand(Format1Claim.COMMAND)
           .addQuery(ScheduleStatus.QUERY)
           .addQuery(ScheduleStatus.ERASED_RESULTS_QUERY);
   private final List<OwnershipListener> ownershipListeners = new ArrayList<>();

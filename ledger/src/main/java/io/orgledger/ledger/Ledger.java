@@ -5,6 +5,7 @@ import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.usage.Format1Conversion;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.webhook.Deliveries;
 import io.orgledger.ledger.webhook.WebhookHandler;
@@ -23,6 +24,7 @@ public final class Ledger {
     return Application.newBuilder()
         .addCommand(Usage.RECORD)
         .addQuery(Usage.READ)
+        .addCommand(Format1Conversion.CONVERT)
         .addCommand(Invoices.CREATE)
         .addCommand(Invoices.PAY)
         .addCommand(Invoices.VOID)

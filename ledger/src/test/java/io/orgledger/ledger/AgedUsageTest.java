@@ -3,18 +3,20 @@ package io.orgledger.ledger;
 import static io.orgledger.ledger.AgedUsage.EVENTS_PER_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.usage.Format1Conversion;
 import io.orgledger.ledger.usage.Usage;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an invoice costs on an organization with months of usage. */
 @Timeout(120)
@@ -85,11 +88,55 @@ class AgedUsageTest {
 
   /** Counts entries, since whether they exceed the command timeout depends on the machine. */
   @Test
-  @ExpectedFailure(message = "entries scanned in one run")
   void boundsTheFormat1HistoryThatOneRunOfAnInvoiceScans() {
     assertThat(countScannedEntries(365))
         .as("entries scanned in one run")
         .isLessThanOrEqualTo(countScannedEntries(31));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void billsTheSameUsageAfterAConversion(int invoicesBeforeConversion) {
+    assertThat(createInvoiceLines("converted", invoicesBeforeConversion))
+        .isEqualTo(createInvoiceLines("unconverted", -1));
+  }
+
+  /** Returns each line's meter and quantity. The periods end within days and at their ends. */
+  private List<String> createInvoiceLines(String org, int invoicesBeforeConversion) {
+    List<String> lines = new ArrayList<>();
+    cluster
+        .getStoreWriter()
+        .importKey(
+            org,
+            transaction -> {
+              lines.clear();
+              AgedUsage.importFormat1Meter(transaction, "meter-0", 300);
+              AgedUsage.importFormat1Meter(transaction, "meter-1", 150);
+              int[] eventCounts = {42, 400, 599, 1199, 1200};
+              for (int index = 0; index < eventCounts.length; index++) {
+                if (index == invoicesBeforeConversion) {
+                  convertHistory(transaction);
+                }
+                Invoice invoice =
+                    Invoices.CREATE.execute(
+                        transaction, newRequest(index == 1 ? 1 : 2, eventCounts[index]));
+                invoice
+                    .getLinesList()
+                    .forEach(line -> lines.add(line.getMeter() + "=" + line.getQuantity()));
+                lines.add("unpriced " + invoice.getUnpricedMetersList());
+              }
+            })
+        .join();
+    assertThat(lines).contains("meter-0=42");
+    return lines;
+  }
+
+  private static void convertHistory(Transaction transaction) {
+    int stepCount = 1;
+    while (Format1Conversion.CONVERT.execute(transaction, Empty.INSTANCE)) {
+      assertThat(++stepCount).isLessThan(5);
+    }
+    assertThat(Format1Conversion.IS_PENDING.execute(transaction, Empty.INSTANCE)).isFalse();
   }
 
   private int countScannedEntries(int dayCount) {
@@ -100,6 +147,7 @@ class AgedUsageTest {
             ORG + dayCount,
             transaction -> {
               AgedUsage.importFormat1Meter(transaction, "meter-0", dayCount);
+              convertHistory(transaction);
               InvocationHandler counter =
                   (proxy, method, arguments) -> {
                     Object result = method.invoke(transaction, arguments);

@@ -6,7 +6,6 @@ import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
-import io.orgledger.api.Limits;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.WriteResult;
 import io.orgledger.harness.ExpectedFailure;
@@ -87,19 +86,6 @@ class LedgerValuesTest {
     assertThat(submitWrite(Invoices.CREATE, request.build()).errorMessage())
         .contains("usage_before_millis");
     assertThat(submitWrite(Jobs.PUT, job.build()).errorMessage()).contains("usage_before_millis");
-  }
-
-  /** The commands of 0ae465f return the whole stored invoice. */
-  @Test
-  @ExpectedFailure(message = "bytes of the stored invoice")
-  void storesInvoiceThatFitsResultOfEarlierRelease() {
-    createInvoiceWithUnpricedMeters();
-
-    Invoice stored = cluster.getReplica(0).query("acme", Invoices.GET, "i").join().requireValue();
-
-    assertThat(stored.getSerializedSize())
-        .as("bytes of the stored invoice")
-        .isLessThanOrEqualTo(Limits.MAX_COMMAND_RESULT_BYTES);
   }
 
   @Test

@@ -14,8 +14,10 @@ public final class MemberAddresses {
   /**
    * The id of a cluster, and the peer addresses of all its logs that are not retired, also of dead
    * ones.
+   *
+   * @param commandNames those of all replicas since release 0.2.0
    */
-  public record Listing(String clusterId, List<String> addresses) {}
+  public record Listing(String clusterId, List<String> addresses, List<String> commandNames) {}
 
   private MemberAddresses() {}
 
@@ -33,7 +35,8 @@ public final class MemberAddresses {
           // Replicas skip such an object too, and fsck reports it.
         }
       }
-      return new Listing(bucket.getClusterId(), addresses);
+      return new Listing(
+          bucket.getClusterId(), addresses, bucket.getRecord().getCommandNamesList());
     }
   }
 }

@@ -4,6 +4,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Command;
 import io.orgledger.api.Pauses;
 import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.execution.Format1Claim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -32,7 +33,8 @@ final class ApplicationCheck {
       names.add(command.getName());
       names.addAll(command.getAliases());
     }
-    // Every replica has this command.
+    // Every replica has these commands.
+    names.remove(Format1Claim.COMMAND.getName());
     names.remove(Pauses.RESUME.getName());
     names.removeAll(Pauses.RESUME.getAliases());
     bucket.updateRecord(

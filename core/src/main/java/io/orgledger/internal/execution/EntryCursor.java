@@ -2,7 +2,7 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
-import io.orgledger.internal.execution.Format1Entries.Owner;
+import io.orgledger.internal.format1.Format1Entries.Owner;
 import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.format1.StoredEntries;
 import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.page.EntryNames;
 import io.orgledger.internal.page.Mutation;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one run on top of a key's state, which they leave untouched. */
-final class EntryOverlay {
+final class EntryOverlay implements StoredEntries {
   private final KeyState state;
   private final PagePins pins;
 
@@ -35,7 +36,8 @@ final class EntryOverlay {
     this.pins = pins;
   }
 
-  @Nullable ByteString get(String name) {
+  @Override
+  public @Nullable ByteString get(String name) {
     checkOpen();
     Mutation mutation = findMutation(name);
     if (mutation != null) {
@@ -45,8 +47,19 @@ final class EntryOverlay {
   }
 
   /** Returns the value without the changes of this run, unless that has cleared the state. */
-  @Nullable ByteString getPrevious(String name) {
+  @Override
+  public @Nullable ByteString getPrevious(String name) {
     return cleared ? null : state.get(name, pins);
+  }
+
+  @Override
+  public String getLedgerName(String name) {
+    return StoredNames.LEDGER_PREFIX + name;
+  }
+
+  @Override
+  public String getLedgerTimerName(String id) {
+    return StoredNames.TIMER_PREFIX + StoredNames.LEDGER.qualifyName(id);
   }
 
   private @Nullable Mutation findMutation(String name) {
@@ -155,7 +168,8 @@ final class EntryOverlay {
     cleared = true;
   }
 
-  List<StateEntry> scan(String from, @Nullable String to, Direction direction, int limit) {
+  @Override
+  public List<StateEntry> scan(String from, @Nullable String to, Direction direction, int limit) {
     checkOpen();
     if (limit == 0 || (to != null && EntryNames.ORDER.compare(from, to) >= 0)) {
       return List.of();

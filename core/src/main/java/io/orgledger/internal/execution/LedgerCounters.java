@@ -4,6 +4,7 @@ import static io.orgledger.internal.execution.StoredNames.LEDGER;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
+import io.orgledger.internal.format1.ContestedNames;
 import io.orgledger.internal.page.Direction;
 import org.jspecify.annotations.Nullable;
 

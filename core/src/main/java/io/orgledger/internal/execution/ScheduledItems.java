@@ -5,6 +5,8 @@ import static io.orgledger.internal.execution.StoredNames.LEDGER;
 import com.google.protobuf.MessageLite;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Namespace;
+import io.orgledger.internal.format1.Format1Timers;
+import io.orgledger.internal.format1.Format1Values;
 import io.orgledger.internal.page.EntryNames;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
@@ -144,6 +146,13 @@ final class ScheduledItems<T extends MessageLite> {
 
   boolean hasQualifiedIds(EntryTable entries) {
     return !listStored(entries, QUALIFIED_IDS, 1, item -> true).isEmpty();
+  }
+
+  /** Returns an id for the timer {@code storedId} that cannot be taken for another timer's. */
+  static String toUnambiguousTimerId(EntryOverlay overlay, String storedId) {
+    return Format1Timers.isJobId(overlay, storedId)
+        ? StoredNames.LEDGER.qualifyName(storedId)
+        : storedId;
   }
 
   private boolean isFormat1JobId(EntryTable entries, String storedId) {

@@ -144,7 +144,8 @@ public class StateReader implements StateView {
             item ->
                 Map.entry(
                     item.storedId(),
-                    decodeTimer(Format1Timers.toUnambiguousId(overlay, item.storedId()), item)))
+                    decodeTimer(
+                        ScheduledItems.toUnambiguousTimerId(overlay, item.storedId()), item)))
         .toList();
   }
 

@@ -15,6 +15,7 @@ import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
 import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.execution.TimeIndex.Position;
+import io.orgledger.internal.format1.Format1Timers;
 import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
@@ -262,7 +263,7 @@ class StateTransaction extends StateReader implements Transaction {
   final void startFiring(String storedId, StoredTimer timer, ByteString input) {
     firedTimer =
         DueRecords.decodeTimer(
-            ScheduledItems.toLocalId(Format1Timers.toUnambiguousId(overlay, storedId)),
+            ScheduledItems.toLocalId(ScheduledItems.toUnambiguousTimerId(overlay, storedId)),
             timer,
             input);
     setStoredTimer(storedId, null);

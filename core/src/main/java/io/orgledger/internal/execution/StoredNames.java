@@ -6,6 +6,7 @@ import io.orgledger.api.Limits;
 import io.orgledger.api.Namespace;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.format1.ContestedNames;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,8 +16,8 @@
  *       Payloads} their large values. {@code DueRecords}, {@code OutboxRecords} and {@code Delays}
  *       are pure functions of those records.
  *   <li>Entries. {@code EntryTable} adds namespaces to the {@code EntryOverlay} of one run, by the
- *       prefixes of {@code StoredNames}. {@code ContestedNames}, {@code Format1Entries} and {@code
- *       Format1Values} read what format 1 stored without a prefix.
+ *       prefixes of {@code StoredNames}. The package {@code format1} classifies what format 1
+ *       stored without a prefix.
  * </ol>
  *
  * <p>{@code Messages} converts between the public types and the protocol's requests and responses.

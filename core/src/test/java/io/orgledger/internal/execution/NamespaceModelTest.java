@@ -9,6 +9,7 @@ import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Namespace;
 import io.orgledger.api.StateView;
+import io.orgledger.internal.format1.Format1Values;
 import io.orgledger.internal.page.EntryNames;
 import io.orgledger.internal.page.Mutation;
 import java.util.ArrayList;

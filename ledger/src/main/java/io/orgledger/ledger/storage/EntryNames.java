@@ -73,6 +73,11 @@ public final class EntryNames {
     return FORMAT_1_BILLED_TIME_PREFIX.concat(meter);
   }
 
+  /** Returns the meter of a name from {@link #ofFormat1History}. */
+  public static String parseFormat1HistoryMeter(String name) {
+    return name.substring(FORMAT_1_HISTORY_PREFIX.length() + 2, name.length() - 2 * Integer.BYTES);
+  }
+
   /**
    * Names a {@code Format1History} entry. It has the meter's length, so the names of one meter are
    * adjacent, and sort by time.

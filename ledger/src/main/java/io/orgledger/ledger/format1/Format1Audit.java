@@ -1,4 +1,4 @@
-package io.orgledger.ledger;
+package io.orgledger.ledger.format1;
 
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.value.InvalidInputException.quoteText;
@@ -32,8 +32,6 @@ import java.util.regex.Pattern;
 public final class Format1Audit {
   private static final Pattern INVOICE_NAME = Pattern.compile("i[0-9a-f]{16}");
   private static final String HISTORY_PREFIX = "q";
-  private static final int HISTORY_METER_INDEX = 3;
-  private static final int HISTORY_TIME_DIGITS = 8;
 
   private Format1Audit() {}
 
@@ -82,7 +80,7 @@ public final class Format1Audit {
     for (Entry entry : scanAll(view, HISTORY_PREFIX)) {
       String name = entry.name();
       historySums.merge(
-          name.substring(HISTORY_METER_INDEX, name.length() - HISTORY_TIME_DIGITS),
+          EntryNames.parseFormat1HistoryMeter(name),
           sumSlots(new BinaryReader(entry.value())),
           BigDecimal::add);
     }

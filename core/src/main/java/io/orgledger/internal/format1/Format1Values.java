@@ -1,4 +1,4 @@
-package io.orgledger.internal.execution;
+package io.orgledger.internal.format1;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * must not follow changes of the ledger. It is in the library because a store reader needs it and
  * has no registered ledger.
  */
-final class Format1Values {
+public final class Format1Values {
   private static final int INVOICE_ID_FIELD = 1;
   private static final int INVOICE_NUMBER_FIELD = 2;
   private static final int JOB_DEFINITION_FIELD = 1;
@@ -43,35 +43,35 @@ final class Format1Values {
   private Format1Values() {}
 
   /** Returns the value of a counter, or -1 if {@code value} is none. */
-  static long decodeCounter(ByteString value) {
+  public static long decodeCounter(ByteString value) {
     return value.size() == Long.BYTES ? Math.max(-1, value.asReadOnlyByteBuffer().getLong()) : -1;
   }
 
-  static boolean isInvoice(ByteString value, long number) {
+  public static boolean isInvoice(ByteString value, long number) {
     UnknownFieldSet fields = parseFields(value);
     return !getBytes(fields, INVOICE_ID_FIELD).isEmpty()
         && fields.getField(INVOICE_NUMBER_FIELD).getVarintList().equals(List.of(number));
   }
 
-  static String getInvoiceId(ByteString value) {
+  public static String getInvoiceId(ByteString value) {
     return getBytes(parseFields(value), INVOICE_ID_FIELD).toStringUtf8();
   }
 
-  static boolean isJob(ByteString value, String id) {
+  public static boolean isJob(ByteString value, String id) {
     UnknownFieldSet fields = parseFields(value);
     UnknownFieldSet definition = parseFields(getBytes(fields, JOB_DEFINITION_FIELD));
     return fields.getField(JOB_STATUS_FIELD).getVarintList().size() == 1
         && getBytes(definition, JOB_DEFINITION_ID_FIELD).toStringUtf8().equals(id);
   }
 
-  static boolean isJsonEntry(ByteString value) {
+  public static boolean isJsonEntry(ByteString value) {
     UnknownFieldSet fields = parseFields(value);
     return fields.asMap().keySet().equals(Set.of(ENTRY_JSON_FIELD, ENTRY_VERSION_FIELD))
         && fields.getField(ENTRY_VERSION_FIELD).getVarintList().size() == 1
         && JSON_OUTLINE.matcher(getBytes(fields, ENTRY_JSON_FIELD).toStringUtf8()).matches();
   }
 
-  static boolean isScheduledJob(ByteString value, String id) {
+  public static boolean isScheduledJob(ByteString value, String id) {
     return isJob(value, id)
         && parseFields(value).getField(JOB_STATUS_FIELD).getVarintList().contains(SCHEDULED_STATUS);
   }
@@ -80,7 +80,7 @@ final class Format1Values {
    * Returns the name of the ledger's entry for the invoice or job of a webhook, or null if the
    * outbox entry with the unqualified {@code id} does not have the form of one.
    */
-  static @Nullable String findWebhookSourceName(
+  public static @Nullable String findWebhookSourceName(
       String id, String outbox, Supplier<ByteString> message) {
     if (!WEBHOOK_ID.matcher(id).matches()) {
       return null;
@@ -97,7 +97,7 @@ final class Format1Values {
   }
 
   /** A meter has its total, its billed part, and up to two quarter hours with their usage. */
-  static boolean isMeter(ByteString value) {
+  public static boolean isMeter(ByteString value) {
     CodedInputStream input = value.newCodedInput();
     try {
       BigDecimal remainder = readDecimal(input).subtract(readDecimal(input));

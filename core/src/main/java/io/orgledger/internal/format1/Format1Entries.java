@@ -1,10 +1,9 @@
-package io.orgledger.internal.execution;
+package io.orgledger.internal.format1;
 
-import static io.orgledger.internal.execution.ContestedNames.INVOICES;
-import static io.orgledger.internal.execution.ContestedNames.INVOICE_NAME;
-import static io.orgledger.internal.execution.ContestedNames.LAST_INVOICE_NUMBER;
-import static io.orgledger.internal.execution.ContestedNames.METER_COUNT;
-import static io.orgledger.internal.execution.StoredNames.LEDGER_PREFIX;
+import static io.orgledger.internal.format1.ContestedNames.INVOICES;
+import static io.orgledger.internal.format1.ContestedNames.INVOICE_NAME;
+import static io.orgledger.internal.format1.ContestedNames.LAST_INVOICE_NUMBER;
+import static io.orgledger.internal.format1.ContestedNames.METER_COUNT;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.NameRange;
@@ -18,12 +17,12 @@ import java.util.function.Predicate;
  * Decides from its value whose an entry is that format 1 stored under a {@linkplain ContestedNames
  * contested name}. Nobody creates such an entry any more, so a new value is never mistaken for one.
  */
-final class Format1Entries {
+public final class Format1Entries {
   private static final int MAX_METER_COUNT = 10_000;
   private static final int SCAN_BATCH_SIZE = 256;
   private static final NameRange METERS = NameRange.ofPrefix("m");
 
-  enum Owner {
+  public enum Owner {
     APPLICATION,
     LEDGER,
     /** An invoice number without invoices, which equals an application's counter {@code N}. */
@@ -33,59 +32,59 @@ final class Format1Entries {
   private Format1Entries() {}
 
   /** Returns the owner of the entry that is stored under {@code name} itself. May miss a page. */
-  static Owner findOwner(EntryOverlay overlay, String name, ByteString value) {
+  public static Owner findOwner(StoredEntries entries, String name, ByteString value) {
     if (!ContestedNames.isContested(name)) {
       return Owner.APPLICATION;
     }
     if (name.equals(LAST_INVOICE_NUMBER)) {
-      return findInvoiceNumberOwner(overlay, value);
+      return findInvoiceNumberOwner(entries, value);
     }
     String suffix = name.substring(1);
     boolean ledgerEntry =
         switch (name.charAt(0)) {
-          case 'M' -> hasMeterCount(overlay) && hasAny(overlay, METERS, Format1Entries::isMeter);
+          case 'M' -> hasMeterCount(entries) && hasAny(entries, METERS, Format1Entries::isMeter);
           case 'e' -> Format1Values.isJsonEntry(value);
           case 'i' -> isInvoice(new StateEntry(name, value));
           case 'j' -> Format1Values.isJob(value, suffix);
-          case 'm' -> Format1Values.isMeter(value) && hasMeterCount(overlay);
-          case 'n' -> !hasMoved(overlay, name) && isInvoiceId(overlay, suffix, value);
-          default -> hasMeter(overlay, ContestedNames.getMeterName(name));
+          case 'm' -> Format1Values.isMeter(value) && hasMeterCount(entries);
+          case 'n' -> !hasMoved(entries, name) && isInvoiceId(entries, suffix, value);
+          default -> hasMeter(entries, ContestedNames.getMeterName(name));
         };
     return ledgerEntry ? Owner.LEDGER : Owner.APPLICATION;
   }
 
-  private static Owner findInvoiceNumberOwner(EntryOverlay overlay, ByteString value) {
-    if (Format1Values.decodeCounter(value) < 0 || hasMoved(overlay, LAST_INVOICE_NUMBER)) {
+  private static Owner findInvoiceNumberOwner(StoredEntries entries, ByteString value) {
+    if (Format1Values.decodeCounter(value) < 0 || hasMoved(entries, LAST_INVOICE_NUMBER)) {
       return Owner.APPLICATION;
     }
-    return hasAny(overlay, INVOICES, Format1Entries::isInvoice) ? Owner.LEDGER : Owner.BOTH;
+    return hasAny(entries, INVOICES, Format1Entries::isInvoice) ? Owner.LEDGER : Owner.BOTH;
   }
 
-  private static boolean hasMeterCount(EntryOverlay overlay) {
-    ByteString value = overlay.get(METER_COUNT);
+  private static boolean hasMeterCount(StoredEntries entries) {
+    ByteString value = entries.get(METER_COUNT);
     long count = value == null ? 0 : Format1Values.decodeCounter(value);
-    return count > 0 && count <= MAX_METER_COUNT + 1 && !hasMoved(overlay, METER_COUNT);
+    return count > 0 && count <= MAX_METER_COUNT + 1 && !hasMoved(entries, METER_COUNT);
   }
 
   /** The ledger deletes a meter only together with its usage history. */
-  static boolean hasMeter(EntryOverlay overlay, String meterName) {
-    return hasMoved(overlay, meterName) || overlay.get(meterName) != null;
+  public static boolean hasMeter(StoredEntries entries, String meterName) {
+    return hasMoved(entries, meterName) || entries.get(meterName) != null;
   }
 
-  private static boolean isInvoiceId(EntryOverlay overlay, String id, ByteString value) {
+  private static boolean isInvoiceId(StoredEntries entries, String id, ByteString value) {
     long number = Format1Values.decodeCounter(value);
     if (number < 1) {
       return false;
     }
     String name = "i" + HexFormat.of().toHexDigits(number);
-    ByteString invoice = overlay.get(LEDGER_PREFIX + name);
-    invoice = invoice == null ? overlay.get(name) : invoice;
+    ByteString invoice = entries.get(entries.getLedgerName(name));
+    invoice = invoice == null ? entries.get(name) : invoice;
     return invoice != null && Format1Values.getInvoiceId(invoice).equals(id);
   }
 
   /** The ledger has each name once, so an entry beside its prefixed one is the application's. */
-  private static boolean hasMoved(EntryOverlay overlay, String name) {
-    return overlay.get(LEDGER_PREFIX + name) != null;
+  private static boolean hasMoved(StoredEntries entries, String name) {
+    return entries.get(entries.getLedgerName(name)) != null;
   }
 
   private static boolean isMeter(StateEntry entry) {
@@ -100,18 +99,19 @@ final class Format1Entries {
 
   /** Returns whether the ledger has an entry in {@code range}, with or without its prefix. */
   private static boolean hasAny(
-      EntryOverlay overlay, NameRange range, Predicate<StateEntry> isLedgerEntry) {
-    String from = LEDGER_PREFIX + range.from();
-    return !overlay.scan(from, LEDGER_PREFIX + range.to(), Direction.ASCENDING, 1).isEmpty()
-        || hasMatch(overlay, range, isLedgerEntry);
+      StoredEntries entries, NameRange range, Predicate<StateEntry> isLedgerEntry) {
+    String from = entries.getLedgerName(range.from());
+    return !entries.scan(from, entries.getLedgerName(range.to()), Direction.ASCENDING, 1).isEmpty()
+        || hasMatch(entries, range, isLedgerEntry);
   }
 
   /** Returns whether an entry without a prefix in {@code range} satisfies {@code condition}. */
-  static boolean hasMatch(EntryOverlay overlay, NameRange range, Predicate<StateEntry> condition) {
+  public static boolean hasMatch(
+      StoredEntries entries, NameRange range, Predicate<StateEntry> condition) {
     String from = range.from();
     // The first entry usually decides, and may be large.
     for (int limit = 1; ; limit = SCAN_BATCH_SIZE) {
-      List<StateEntry> batch = overlay.scan(from, range.to(), Direction.ASCENDING, limit);
+      List<StateEntry> batch = entries.scan(from, range.to(), Direction.ASCENDING, limit);
       if (batch.stream().anyMatch(condition)) {
         return true;
       }

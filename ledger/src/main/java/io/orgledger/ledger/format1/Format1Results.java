@@ -1,4 +1,4 @@
-package io.orgledger.ledger;
+package io.orgledger.ledger.format1;
 
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 

@@ -1,4 +1,4 @@
-package io.orgledger.internal.execution;
+package io.orgledger.internal.format1;
 
 import io.orgledger.api.NameRange;
 import java.util.HexFormat;
@@ -9,16 +9,16 @@ import java.util.regex.Pattern;
  * The entry names that the ledger of format 1 used. It stored them without a prefix, as the
  * application did, so such a name alone does not tell whose the entry is.
  */
-final class ContestedNames {
+public final class ContestedNames {
   /** Stays without a prefix when it is written, since it is the evidence for the meters. */
-  static final String METER_COUNT = "M";
+  public static final String METER_COUNT = "M";
 
-  static final String LAST_INVOICE_NUMBER = "N";
-  static final Pattern INVOICE_NAME = Pattern.compile("i[0-7][0-9a-f]{15}");
-  static final NameRange INVOICES = new NameRange("i0", "i8");
+  public static final String LAST_INVOICE_NUMBER = "N";
+  public static final Pattern INVOICE_NAME = Pattern.compile("i[0-7][0-9a-f]{15}");
+  public static final NameRange INVOICES = new NameRange("i0", "i8");
 
   /** Together they hold all contested names. */
-  static final List<NameRange> RANGES =
+  public static final List<NameRange> RANGES =
       List.of(
           new NameRange(METER_COUNT, METER_COUNT + "\0"),
           new NameRange(LAST_INVOICE_NUMBER, LAST_INVOICE_NUMBER + "\0"),
@@ -30,7 +30,7 @@ final class ContestedNames {
 
   private ContestedNames() {}
 
-  static boolean isContested(String name) {
+  public static boolean isContested(String name) {
     return switch (name.charAt(0)) {
       case 'M', 'N' -> name.length() == 1;
       case 'e', 'j', 'm', 'n' -> name.length() > 1;
@@ -43,7 +43,7 @@ final class ContestedNames {
    * Matches {@code q}, the meter's length in two hexadecimal digits, the meter, and a quarter hour
    * in eight. The ledger writes these entries without a read, so they stay without a prefix.
    */
-  static boolean isUsageHistory(String name) {
+  public static boolean isUsageHistory(String name) {
     int timeIndex = name.length() - 8;
     return name.charAt(0) == 'q'
         && timeIndex > 3
@@ -53,7 +53,7 @@ final class ContestedNames {
   }
 
   /** Returns the entry name of the meter of the usage history {@code historyName}. */
-  static String getMeterName(String historyName) {
+  public static String getMeterName(String historyName) {
     return "m" + historyName.substring(3, historyName.length() - 8);
   }
 }

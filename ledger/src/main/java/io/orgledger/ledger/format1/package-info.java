@@ -1,0 +1,2 @@
+/** The checks of what earlier releases stored, for imports and the migration. */
+package io.orgledger.ledger.format1;
