@@ -2,7 +2,9 @@ package io.orgledger.backup;
 
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
+import java.time.Instant;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the lines of a file with its manifests. Each manifest covers the lines since the last
@@ -13,6 +15,7 @@ final class ExportVerifier {
   private Manifest actual = Manifest.EMPTY;
   private long lastLineNumber;
   private long firstAddedLineNumber;
+  private long lossyRestoreMillis;
   private boolean manifestFound;
   private boolean format1Found;
 
@@ -28,6 +31,11 @@ final class ExportVerifier {
   /** Returns whether a snapshot had no checksum. */
   boolean hasFormat1Lines() {
     return format1Found;
+  }
+
+  /** Returns the latest lossy restore that a manifest names, or null. */
+  @Nullable Instant findLossyRestoreTime() {
+    return lossyRestoreMillis == 0 ? null : Instant.ofEpochMilli(lossyRestoreMillis);
   }
 
   void addLine(Part part) {
@@ -63,8 +71,12 @@ final class ExportVerifier {
     manifestFound = true;
     String position = "line " + part.lineNumber() + ": ";
     try {
-      Manifest expected =
-          Manifest.parseManifest(JsonFields.parseObject(part.json()).getObject(Manifest.MEMBER));
+      JsonFields fields = JsonFields.parseObject(part.json()).getObject(Manifest.MEMBER);
+      Manifest expected = Manifest.parseManifest(fields);
+      if (fields.has(Manifest.LOSSY_RESTORE_MEMBER)) {
+        lossyRestoreMillis =
+            Math.max(lossyRestoreMillis, fields.getInteger(Manifest.LOSSY_RESTORE_MEMBER));
+      }
       if (expected.lineCount() != actual.lineCount()) {
         onProblem.accept(
             position

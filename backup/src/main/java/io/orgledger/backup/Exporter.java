@@ -48,6 +48,7 @@ public final class Exporter {
           (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR));
   private long startedScanCount;
   private boolean isResumed;
+  private long lossyRestoreMillis;
 
   /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
   private boolean hasTimedOutOrg;
@@ -65,6 +66,12 @@ public final class Exporter {
     this.file = file.toAbsolutePath();
     partialFile = Path.of(this.file + PARTIAL_SUFFIX);
     checkpointFile = Path.of(this.file + ".checkpoint");
+  }
+
+  /** Makes the manifest name the latest lossy restore into the cluster; 0 if it has had none. */
+  public Exporter setLossyRestoreMillis(long lossyRestoreMillis) {
+    this.lossyRestoreMillis = lossyRestoreMillis;
+    return this;
   }
 
   /**
@@ -162,7 +169,7 @@ public final class Exporter {
       exportOrgs(page.keys(), output, start.totals());
       if (cursor == null) {
         reportMissingHeads(output, start.totals());
-        stream.write(output.getManifest().formatLine(start.totals()));
+        stream.write(output.getManifest().formatLine(start.totals(), lossyRestoreMillis));
       }
       stream.flush();
       channel.force(/* metaData= */ true);

@@ -6,6 +6,7 @@ import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -89,6 +90,10 @@ final class ImportFile {
 
   Format1Owner getFormat1Owner() {
     return format1Owner;
+  }
+
+  @Nullable Instant findLossyRestoreTime() {
+    return verifier.findLossyRestoreTime();
   }
 
   boolean hasFormat1Lines() {

@@ -16,6 +16,7 @@ public final class Importer {
   private final StoreAccessSettings settings;
   private final BackupListener listener;
   private final Format1Owner format1Owner;
+  private boolean isFinalExport;
 
   public Importer(StoreAccessSettings settings, BackupListener listener) {
     this(settings, listener, Format1Owner.INFERRED);
@@ -26,6 +27,15 @@ public final class Importer {
     this.format1Owner = format1Owner;
     this.settings = settings;
     this.listener = listener;
+  }
+
+  /**
+   * States that the source has issued no invoice since the export began, and neither has another
+   * restore of it. Invoice numbers then continue without a gap.
+   */
+  public Importer setFinalExport(boolean isFinalExport) {
+    this.isFinalExport = isFinalExport;
+    return this;
   }
 
   /** Validates and sums the organizations of {@code path}, without a store. */
@@ -52,13 +62,19 @@ public final class Importer {
               + " is a damaged or incomplete export, so nothing was imported;"
               + " --allow-incomplete imports its intact organizations");
     }
-    try (StoreWriter writer =
-        file.isExport()
-            ? StoreWriter.openForRestore(location, settings)
-            : StoreWriter.open(location, settings)) {
+    try (StoreWriter writer = openWriter(file, location)) {
       return new ImportPass(writer, settings.concurrency(), /* dryRun= */ false, listener)
           .importOrgs(file);
     }
+  }
+
+  private StoreWriter openWriter(ImportFile file, StoreLocation location) {
+    if (!file.isExport()) {
+      return StoreWriter.open(location, settings);
+    }
+    return isFinalExport
+        ? StoreWriter.openForMove(location, settings, file.findLossyRestoreTime())
+        : StoreWriter.openForRestore(location, settings);
   }
 
   private ImportFile openFile(Path path) throws IOException {

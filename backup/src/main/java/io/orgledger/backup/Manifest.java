@@ -12,6 +12,7 @@ import java.util.HexFormat;
  */
 record Manifest(long lineCount, long checksumSum) {
   static final String MEMBER = "manifest";
+  static final String LOSSY_RESTORE_MEMBER = "lossy_restore_ms";
   static final Manifest EMPTY = new Manifest(0, 0);
 
   /** Parses the object that {@link #putMembers} wrote. */
@@ -36,9 +37,16 @@ record Manifest(long lineCount, long checksumSum) {
         .putText("checksum_sum", LineChecksum.formatChecksum(checksumSum));
   }
 
-  /** Returns the last line. The counts of organizations are only for a person who reads it. */
-  byte[] formatLine(Totals totals) {
+  /**
+   * Returns the last line. The counts of organizations are only for a person who reads it.
+   *
+   * @param lossyRestoreMillis the time of the latest lossy restore into the exported cluster, or 0
+   */
+  byte[] formatLine(Totals totals, long lossyRestoreMillis) {
     JsonWriter json = putMembers(new JsonWriter().beginObject().beginObject(MEMBER));
+    if (lossyRestoreMillis != 0) {
+      json.putNumber(LOSSY_RESTORE_MEMBER, lossyRestoreMillis);
+    }
     json.putNumber("exported_orgs", totals.getCount(Totals.Count.EXPORTED_ORGS))
         .putNumber("unreadable_orgs", totals.getCount(Totals.Count.UNREADABLE_ORGS));
     return LineChecksum.endLine(json.endObject()).bytes();

@@ -3,8 +3,10 @@ package io.orgledger.cli;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Exporter;
 import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.proto.ClusterRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,10 +39,12 @@ final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    String clusterId = Bucket.readClusterId(store.getLocation());
+    ClusterRecord cluster = Bucket.readRecord(store.getLocation());
+    String clusterId = HexFormat.of().toHexDigits(cluster.getClusterId());
     try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings())) {
       return backup.reportTotals(
           new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
+              .setLossyRestoreMillis(cluster.getLastLossyImportMillis())
               .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));
     }
   }

@@ -55,6 +55,13 @@ final class ImportCommand implements Callable<Integer> {
           "inferred, or application if release 0.1.0 ran without the ledger: no entry of it is then taken for the ledger's. Default: inferred.")
   Format1Owner format1Owner = Format1Owner.INFERRED;
 
+  @Option(
+      names = "--final-export",
+      description =
+          "No invoice was issued since the export began, in its source or in another restore of it."
+              + " Invoice numbers then continue without a gap; otherwise they continue in an unused range.")
+  boolean isFinalExport;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -65,7 +72,8 @@ final class ImportCommand implements Callable<Integer> {
     if (dryRun && location.getClusterId() != null) {
       StoreReader.open(location).close();
     }
-    Importer importer = new Importer(backup.getSettings(), backup, format1Owner);
+    Importer importer =
+        new Importer(backup.getSettings(), backup, format1Owner).setFinalExport(isFinalExport);
     Totals totals =
         dryRun ? importer.checkFile(file) : importer.importFile(file, location, incompleteAllowed);
     if (!dryRun

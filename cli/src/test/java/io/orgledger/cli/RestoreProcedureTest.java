@@ -221,21 +221,6 @@ class RestoreProcedureTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the number after the restore")
-  void issuesNoInvoiceNumberAgain() throws Exception {
-    source.startReplica();
-    source.postEvent("acme", "e", 1, Instant.now());
-    exportSource();
-    int issuedNumber = createInvoice(source, "acme", "january");
-    expectJson(0, importBackup());
-    target.startReplica();
-
-    assertThat(createInvoice(target, "acme", "february"))
-        .as("the number after the restore")
-        .isGreaterThan(issuedNumber);
-  }
-
-  @Test
   @ExpectedFailure(message = "the exit code without the other lines")
   void refusesAFormat1ExportWithMissingLines() throws IOException {
     assertThat(importFormat1Org("ledger").exitCode())

@@ -3,8 +3,10 @@ package io.orgledger.api;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.DryRunWriter;
 import io.orgledger.internal.direct.StoreWorkers;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports whole keys straight into the bucket, whether or not replicas run. An import is atomic and
@@ -39,9 +41,24 @@ public interface StoreWriter extends AutoCloseable {
    * start above any round that the source has reached. That begins with the first key that is
    * created. If replicas have run in the cluster, {@link #close} of its first restore waits until
    * 11 seconds after that, so that they have read the change.
+   *
+   * <p>The source may have continued after its export, so the present becomes the {@linkplain
+   * Transaction#findLossyRestoreTime lossy restore time} of the restored keys, and of every key if
+   * the cluster has none yet.
    */
   static StoreWriter openForRestore(StoreLocation location, StoreAccessSettings settings) {
-    return DirectStoreWriter.openForRestore(location, settings);
+    return DirectStoreWriter.openForRestore(location, settings, System.currentTimeMillis());
+  }
+
+  /**
+   * Like {@link #openForRestore}, for a source that has saved no write since its export began, and
+   * whose export has not been used before. {@code lossyRestoreTime} is the latest one of any key in
+   * the source, or null if it has none.
+   */
+  static StoreWriter openForMove(
+      StoreLocation location, StoreAccessSettings settings, @Nullable Instant lossyRestoreTime) {
+    return DirectStoreWriter.openForRestore(
+        location, settings, lossyRestoreTime == null ? 0 : lossyRestoreTime.toEpochMilli());
   }
 
   /**

@@ -98,6 +98,16 @@ public interface Transaction extends StateView {
   boolean isRestored();
 
   /**
+   * Returns the time of the latest restore that may have lost writes of this key, or null. The
+   * source, or an earlier restore of its export, may have used values that a counter of this key
+   * has yet to reach. Null within an import.
+   */
+  default @Nullable Instant findLossyRestoreTime() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return null;
+  }
+
+  /**
    * Returns the cluster's feature level: 2 while replicas of release 0.2.0 may be members, and 3
    * once they are fenced. It is constant within a transaction. A later transaction on the key can
    * see a lower one, at a holder that has not yet learned of the rise.

@@ -54,7 +54,7 @@ class StoreReadClockTest {
           adapters.store(),
           adapters.openSeparateStore(),
           adapters.clusterId(),
-          adapters.firstRound(),
+          adapters.clusterRecord(),
           adapters.hasImportMarkers(),
           adapters.network(),
           adapters.address(),

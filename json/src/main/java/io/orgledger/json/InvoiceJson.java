@@ -6,6 +6,7 @@ import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRecreation;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Payment;
 import io.orgledger.ledger.proto.UnitPrice;
@@ -19,8 +20,21 @@ import java.util.Locale;
 public final class InvoiceJson {
   private InvoiceJson() {}
 
-  public static InvoiceRequest parseRequest(JsonFields body) {
-    body.allowOnly("id", "currency", "lines", "usage", "collect", "metadata");
+  /** Parses a request that may state the {@code number} and {@code period_id} of a lost invoice. */
+  public static InvoiceRecreation parseRecreation(JsonFields body) {
+    body.allowOnly(
+        "id", "currency", "lines", "usage", "collect", "metadata", "number", "period_id");
+    var recreation = InvoiceRecreation.newBuilder().setRequest(parseRequest(body));
+    if (body.has("number")) {
+      recreation.setNumber(body.getInteger("number"));
+    }
+    if (body.has("period_id")) {
+      recreation.setPeriodId(body.getIdentifier("period_id"));
+    }
+    return recreation.build();
+  }
+
+  private static InvoiceRequest parseRequest(JsonFields body) {
     InvoiceRequest.Builder request = parseTemplate(body).setId(body.getIdentifier("id"));
     if (body.has("usage")) {
       request.setUsageBeforeMillis(
@@ -96,6 +110,9 @@ public final class InvoiceJson {
     putSummary(json, invoice)
         .putText("status", Invoices.formatStatus(Invoices.decodeStatus(invoice).getStatus()))
         .putTime("created_at", invoice.getCreatedAtMillis());
+    if (!invoice.getPeriodId().isEmpty()) {
+      json.putText("period_id", invoice.getPeriodId());
+    }
     putLines(json, invoice.getLinesList());
     if (invoice.hasUsageBeforeMillis()) {
       putUsage(json, invoice);

@@ -26,6 +26,7 @@ public final class Ledger {
         .addQuery(Usage.READ)
         .addCommand(Format1Conversion.CONVERT)
         .addCommand(Invoices.CREATE)
+        .addCommand(Invoices.RECREATE)
         .addCommand(Invoices.PAY)
         .addCommand(Invoices.VOID)
         .addCommand(Invoices.WRITE_OFF)

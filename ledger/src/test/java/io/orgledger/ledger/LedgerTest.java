@@ -179,7 +179,7 @@ class LedgerTest {
   }
 
   @Test
-  void createsRunInvoiceFromTheApplicationsNamespace() {
+  void importsInvoiceFromTheApplicationsNamespace() {
     var request =
         InvoiceRequest.newBuilder()
             .setId("i")
@@ -191,8 +191,7 @@ class LedgerTest {
         .importKey(
             ORG,
             transaction -> {
-              Invoices.createRunInvoice(
-                  transaction, request, "i", List.of(), /* isPostponed= */ false);
+              Invoices.importInvoice(transaction, request, 1, Invoice.Status.STATUS_OPEN, 0);
               assertThat(transaction.scan(NameRange.ALL, 10)).isEmpty();
               assertThat(Invoices.hasInvoice(transaction, "i")).isTrue();
             })

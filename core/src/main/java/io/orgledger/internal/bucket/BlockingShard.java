@@ -203,6 +203,18 @@ public final class BlockingShard {
     return names;
   }
 
+  boolean hasHeads() {
+    String token = null;
+    do {
+      Listed page = listPage(ObjectNames.HEAD_PREFIX, token);
+      if (page.names().stream().anyMatch(ObjectNames::isHeadName)) {
+        return true;
+      }
+      token = page.continuationToken();
+    } while (token != null);
+    return false;
+  }
+
   void deleteObjects(List<String> names) {
     int batchSize = store.getCapabilities().maxDeleteCount();
     for (int start = 0; start < names.size(); start += batchSize) {

@@ -124,10 +124,10 @@ public final class Bucket {
     return new Bucket(loop, location, metrics, Access.READ);
   }
 
-  /** Returns the id of the existing cluster in {@code location}. Blocks. */
-  public static String readClusterId(StoreLocation location) {
+  /** Returns the {@code cluster} object of the existing cluster in {@code location}. Blocks. */
+  public static ClusterRecord readRecord(StoreLocation location) {
     try (EventLoop loop = new EventLoop(error -> {}, false)) {
-      return openReadOnly(loop, location, new Metrics()).getClusterId();
+      return openReadOnly(loop, location, new Metrics()).getRecord();
     }
   }
 
@@ -153,6 +153,11 @@ public final class Bucket {
   /** Returns whether the location had no cluster before this instance opened it. */
   public boolean isNew() {
     return isNew;
+  }
+
+  /** Returns whether any key has a head. Blocks. */
+  public boolean hasHeads() {
+    return shards.stream().anyMatch(BlockingShard::hasHeads);
   }
 
   /** Makes every published peer key invalid. Running replicas then publish new ones. Blocks. */

@@ -24,10 +24,14 @@ public final class DirectStoreWriter implements StoreWriter {
     this.restoreMarker = restoreMarker;
   }
 
-  public static StoreWriter openForRestore(StoreLocation location, StoreAccessSettings settings) {
+  public static StoreWriter openForRestore(
+      StoreLocation location, StoreAccessSettings settings, long lossyRestoreMillis) {
     var marker = new AtomicReference<RestoreMarker>();
     StoreWorkers workers =
-        StoreWorkers.open(location, settings, bucket -> marker.set(new RestoreMarker(bucket)));
+        StoreWorkers.open(
+            location,
+            settings,
+            bucket -> marker.set(new RestoreMarker(bucket, lossyRestoreMillis)));
     return new DirectStoreWriter(workers, marker.get());
   }
 

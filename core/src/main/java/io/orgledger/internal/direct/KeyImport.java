@@ -90,7 +90,9 @@ final class KeyImport {
         key,
         expectedBytes,
         transaction -> {
-          transaction.setRestoreMark(restoreMarker != null);
+          if (restoreMarker != null) {
+            transaction.setRestoreMark(restoreMarker.getLossyRestoreMillis());
+          }
           function.accept(transaction);
         },
         content -> new KeyImport(operation, key, content, restoreMarker).loadKey());

@@ -14,12 +14,19 @@ final class RestoreMarker {
   private static final long PROPAGATION_NANOS = PeerKeys.POLL_INTERVAL_NANOS + SECONDS.toNanos(1);
 
   private final Bucket bucket;
+  private final long lossyRestoreMillis;
   private volatile boolean hasKeys;
   private boolean isMarked;
   private long propagatedNanos = System.nanoTime();
 
-  RestoreMarker(Bucket bucket) {
+  /** {@code lossyRestoreMillis} is 0 if neither this restore nor one of its source loses writes. */
+  RestoreMarker(Bucket bucket, long lossyRestoreMillis) {
     this.bucket = bucket;
+    this.lossyRestoreMillis = lossyRestoreMillis;
+  }
+
+  long getLossyRestoreMillis() {
+    return lossyRestoreMillis;
   }
 
   /** Records that the restore has a key, whether or not it creates it. */
@@ -34,8 +41,15 @@ final class RestoreMarker {
     }
     boolean wasRestored = bucket.getRecord().getFirstRound() != 0;
     long nowMillis = System.currentTimeMillis();
+    // Keys that are added to a cluster in use say nothing about its other keys.
+    long clusterMillis = lossyRestoreMillis == 0 || bucket.hasHeads() ? 0 : lossyRestoreMillis;
     bucket.updateRecord(
-        record -> record.setFirstRound(Math.max(record.getFirstRound(), nowMillis)));
+        record ->
+            record
+                .setFirstRound(Math.max(record.getFirstRound(), nowMillis))
+                .setLossyRestoreMillis(Math.max(record.getLossyRestoreMillis(), clusterMillis))
+                .setLastLossyImportMillis(
+                    Math.max(record.getLastLossyImportMillis(), lossyRestoreMillis)));
     isMarked = true;
     if (!wasRestored && hasHadReplicas()) {
       propagatedNanos = System.nanoTime() + PROPAGATION_NANOS;

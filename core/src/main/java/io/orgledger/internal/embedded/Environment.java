@@ -6,10 +6,11 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The clock, store and network of a replica: real ones, or those of an in-memory cluster. */
 public interface Environment {
@@ -22,7 +23,7 @@ public interface Environment {
    * Open adapters.
    *
    * @param openSeparateStore returns the first shard for another loop, without a request
-   * @param firstRound returns the lowest round of a new key, or 0 unless the cluster is restored
+   * @param clusterRecord returns the {@code cluster} object as it was last read
    * @param hasImportMarkers false if an earlier release created the cluster
    * @param address the host:port that peers connect to
    * @param serveClients lets remote clients submit to an engine
@@ -33,7 +34,7 @@ public interface Environment {
       ObjectStore store,
       Function<EventLoop, ObjectStore> openSeparateStore,
       String clusterId,
-      LongSupplier firstRound,
+      Supplier<ClusterRecord> clusterRecord,
       boolean hasImportMarkers,
       Network network,
       String address,

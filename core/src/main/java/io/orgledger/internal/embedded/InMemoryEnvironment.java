@@ -6,6 +6,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Scheduler.Cancellable;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ForwardingObjectStore;
@@ -81,7 +82,7 @@ public final class InMemoryEnvironment implements Environment {
         openStore(loop),
         this::openStore,
         CLUSTER_ID,
-        () -> 0,
+        ClusterRecord::getDefaultInstance,
         /* hasImportMarkers= */ true,
         endpoint,
         address,

@@ -116,7 +116,7 @@ public final class NetworkedEnvironment implements Environment {
         bucket.getStore(),
         bucket::openFirstShard,
         bucket.getClusterId(),
-        () -> peerKeys.getClusterRecord().getFirstRound(),
+        peerKeys::getClusterRecord,
         bucket.getRecord().getImportsMarked(),
         network,
         NetUtil.toSocketAddressString(advertised.host(), port),

@@ -111,13 +111,13 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
           MembershipSettings.of(settings.name(), adapters.address())
               .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos())
               .withFeatureLevelHeld(settings.holdsFeatureLevel());
-      LongSupplier firstRound = adapters.firstRound();
+      LongSupplier firstRound = () -> adapters.clusterRecord().get().getFirstRound();
       engine =
           factory.createNode(
               factory.createMembership(membership),
               settings.application(),
               () -> settings.callbackExecutor() == null ? Callbacks.createPool() : callbackExecutor,
-              settings.execution().withRestored(() -> firstRound.getAsLong() != 0),
+              settings.execution().withClusterRecord(adapters.clusterRecord()),
               settings.engine(),
               memory);
       engine.setFirstRound(firstRound);

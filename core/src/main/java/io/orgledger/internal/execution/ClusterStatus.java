@@ -1,12 +1,14 @@
 package io.orgledger.internal.execution;
 
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * What a command can know about its cluster.
  *
- * @param isRestored returns whether an export was imported into the cluster
+ * @param clusterRecord returns the {@code cluster} object, which says whether an export was
+ *     imported
  */
-public record ClusterStatus(BooleanSupplier isRestored, Supplier<FeatureLevel> featureLevel) {}
+public record ClusterStatus(
+    Supplier<ClusterRecord> clusterRecord, Supplier<FeatureLevel> featureLevel) {}

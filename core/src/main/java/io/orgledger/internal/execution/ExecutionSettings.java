@@ -2,8 +2,8 @@ package io.orgledger.internal.execution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,10 +21,10 @@ public record ExecutionSettings(
     this(
         slowCommandNanos,
         maxConcurrentDeliveries,
-        new ClusterStatus(() -> false, () -> FeatureLevel.LATEST));
+        new ClusterStatus(ClusterRecord::getDefaultInstance, () -> FeatureLevel.LATEST));
   }
 
-  public ExecutionSettings withRestored(BooleanSupplier supplier) {
+  public ExecutionSettings withClusterRecord(Supplier<ClusterRecord> supplier) {
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
@@ -35,6 +35,6 @@ public record ExecutionSettings(
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
-        new ClusterStatus(cluster.isRestored(), supplier));
+        new ClusterStatus(cluster.clusterRecord(), supplier));
   }
 }

@@ -22,6 +22,7 @@ import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.requestid.Format1ResultFilter;
 import io.orgledger.internal.state.KeyState;
@@ -73,6 +74,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   private @Nullable Long previousContentHash;
   private boolean pauseChosen;
   private boolean hasRestoreMark;
+  private long lossyRestoreMillis;
   private boolean restoring;
 
   /** The part of the written bytes that the size limit does not cover. */
@@ -117,7 +119,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
         emptyState,
         new PagePins(),
         TimeInterval.ofInstant(nowMillis),
-        new ClusterStatus(() -> false, () -> featureLevel));
+        new ClusterStatus(ClusterRecord::getDefaultInstance, () -> featureLevel));
     this.requests = requests;
     this.oldRequests = oldRequests;
   }
@@ -298,11 +300,12 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   }
 
   /**
-   * Sets whether the key gets {@link StoredNames#RESTORED} and {@link StoredNames#RESTORE_PAUSE},
-   * which the content hash omits.
+   * Gives the key {@link StoredNames#RESTORED} and {@link StoredNames#RESTORE_PAUSE}, which the
+   * content hash omits. {@code lossyRestoreMillis} is 0 if the restore loses nothing.
    */
-  public void setRestoreMark(boolean isRestore) {
-    hasRestoreMark = isRestore;
+  public void setRestoreMark(long lossyRestoreMillis) {
+    hasRestoreMark = true;
+    this.lossyRestoreMillis = lossyRestoreMillis;
   }
 
   /** Validates the content and ends the transaction. */
@@ -342,7 +345,10 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     }
     if (!vacant) {
       if (hasRestoreMark) {
-        entries.add(0, new StateEntry(StoredNames.RESTORED, ByteString.EMPTY));
+        entries.add(
+            0,
+            new StateEntry(
+                StoredNames.RESTORED, ByteString.copyFrom(Codec.LONG.encode(lossyRestoreMillis))));
       }
       entries.add(
           0, new StateEntry(StoredNames.IMPORT_HASH, ByteString.copyFrom(Codec.LONG.encode(hash))));

@@ -4,6 +4,7 @@ import static io.orgledger.internal.execution.ScheduledItems.OUTBOX;
 import static io.orgledger.internal.execution.ScheduledItems.TIMERS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
@@ -63,7 +64,16 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public boolean isRestored() {
-    return cluster.isRestored().getAsBoolean() || overlay.get(StoredNames.RESTORED) != null;
+    return cluster.clusterRecord().get().getFirstRound() != 0
+        || overlay.get(StoredNames.RESTORED) != null;
+  }
+
+  @Override
+  public @Nullable Instant findLossyRestoreTime() {
+    ByteString mark = overlay.get(StoredNames.RESTORED);
+    long keyMillis = mark == null || mark.isEmpty() ? 0 : Codec.LONG.decode(mark.toByteArray());
+    long millis = Math.max(keyMillis, cluster.clusterRecord().get().getLossyRestoreMillis());
+    return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }
 
   @Override
@@ -97,6 +107,7 @@ class StateTransaction extends StateReader implements Transaction {
     // The erasure stores its time.
     readTimeMillis();
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
+    ByteString restoreMark = overlay.get(StoredNames.RESTORED);
     boolean hasRestorePause = StoredNames.RESTORE_PAUSE.equals(overlay.get(StoredNames.PAUSED));
     LedgerCounters counters = LedgerCounters.findCounters(this);
     overlay.clear();
@@ -105,6 +116,9 @@ class StateTransaction extends StateReader implements Transaction {
     }
     if (counters != null) {
       counters.putAfterErasure(entries);
+    }
+    if (restoreMark != null) {
+      overlay.set(StoredNames.RESTORED, restoreMark);
     }
     if (importHash != null) {
       overlay.set(StoredNames.IMPORT_HASH, importHash);

@@ -18,7 +18,11 @@ final class StoredNames {
   /** The content hash of the import that created the key. It survives a clear. */
   static final String IMPORT_HASH = "\0a";
 
-  /** Present if a restore created the key, of which its holder may not have heard otherwise. */
+  /**
+   * Present if a restore created the key, of which its holder may not have heard otherwise. The
+   * value is the time of that restore in epoch milliseconds if it was lossy, and otherwise 0 or
+   * empty. It survives a clear.
+   */
   static final String RESTORED = "\0ar";
 
   /** Present while timers and outbox entries are paused. */

@@ -13,12 +13,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the entry of one invoice. */
-final class InvoiceStore {
-  /**
-   * Added to the stored status of an invoice with a period id, until it is paid or void. An earlier
-   * release would collect it under another webhook id, and refuses every change of an unknown
-   * status. That includes the provider's "declined", which would store it as open.
-   */
+public final class InvoiceStore {
+  /** What 04821e5a adds to the stored status of an unsettled invoice with a period id. */
   private static final int STATUS_OFFSET = 100;
 
   private InvoiceStore() {}
@@ -33,13 +29,13 @@ final class InvoiceStore {
         : stored.toBuilder().setStatusValue(stored.getStatusValue() - STATUS_OFFSET).build();
   }
 
-  static @Nullable Invoice findInvoice(StateView view, long number) {
+  public static @Nullable Invoice findInvoice(StateView view, long number) {
     byte[] value = view.get(EntryNames.ofInvoice(number));
     return value == null ? null : decodeInvoice(value);
   }
 
-  /** Ignores an index entry that only reserves a period id. */
-  static @Nullable Invoice findInvoice(StateView view, String id) {
+  /** Ignores an index entry with which 04821e5a only reserves a period id. */
+  public static @Nullable Invoice findInvoice(StateView view, String id) {
     long number = view.getLong(EntryNames.ofInvoiceId(id));
     Invoice invoice = number == 0 ? null : findInvoice(view, number);
     return invoice != null && invoice.getId().equals(id) ? invoice : null;
@@ -68,13 +64,7 @@ final class InvoiceStore {
 
   static Invoice putInvoice(Transaction transaction, Invoice.Builder builder) {
     Invoice invoice = builder.build();
-    boolean isFinal =
-        invoice.getStatus() == Status.STATUS_PAID || invoice.getStatus() == Status.STATUS_VOID;
-    Invoice stored =
-        invoice.getPeriodId().isEmpty() || isFinal
-            ? invoice
-            : invoice.toBuilder().setStatusValue(invoice.getStatusValue() + STATUS_OFFSET).build();
-    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, stored);
+    transaction.put(EntryNames.ofInvoice(invoice.getNumber()), Codecs.INVOICE, invoice);
     return invoice;
   }
 

@@ -2,7 +2,6 @@ package io.orgledger.ledger.invoice;
 
 import static io.orgledger.ledger.invoice.InvoiceStore.editInvoice;
 import static io.orgledger.ledger.invoice.InvoiceStore.putInvoice;
-import static io.orgledger.ledger.job.JobInvoiceIds.PERIOD_SUFFIX;
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
 import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
@@ -15,9 +14,11 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.job.RunInvoices;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
+import io.orgledger.ledger.proto.InvoiceRecreation;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
@@ -26,11 +27,10 @@ import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.PagedScan;
+import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
-import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 
 /**
  * The operations on invoices. A {@code String} input is the invoice's id.
@@ -53,6 +53,18 @@ public final class Invoices {
           Codecs.of(InvoiceRequest::parseFrom),
           InvoiceDraft.RESULT_CODEC,
           Invoices::createInvoice);
+
+  /**
+   * Like {@link #CREATE}, for an invoice that a restore has lost: it can keep its number, and its
+   * period id, which determines its webhook ids and the run that it replaces.
+   */
+  public static final Command<InvoiceRecreation, Invoice> RECREATE =
+      newCommand(
+          "invoice.recreate",
+          1,
+          Codecs.of(InvoiceRecreation::parseFrom),
+          InvoiceDraft.RESULT_CODEC,
+          Invoices::recreateInvoice);
 
   public static final Command<String, Invoice> PAY =
       newOpenInvoiceCommand(
@@ -140,10 +152,7 @@ public final class Invoices {
           checkNumber("number", number);
           Rejections.checkUnique(
               !hasInvoice(transaction, request.getId()), "invoice", request.getId());
-          Rejections.checkUnique(
-              transaction.get(EntryNames.ofInvoice(number)) == null,
-              "invoice number",
-              Long.toString(number));
+          InvoiceNumbers.checkUnused(transaction, number);
           transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
           long lastNumber = Math.max(number, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
           transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
@@ -218,47 +227,12 @@ public final class Invoices {
     return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
   }
 
-  /**
-   * Creates the invoice of a job's run, unless a caller's invoice replaces that run. It is named
-   * after {@code periodId} if the run is postponed, or if the id of {@code request} is taken.
-   */
-  public static void createRunInvoice(
-      Transaction transaction,
-      InvoiceRequest request,
-      String periodId,
-      List<String> formerPeriodIds,
-      boolean isPostponed) {
-    transaction.runInNamespace(
-        NAMESPACE,
-        () -> {
-          if (InvoicePeriods.replaceRun(transaction, request.getId(), periodId, formerPeriodIds)) {
-            return;
-          }
-          InvoiceDraft.checkRequest(request);
-          String id =
-              isPostponed || hasInvoice(transaction, request.getId())
-                  ? findUnusedId(periodId + PERIOD_SUFFIX, name -> hasInvoice(transaction, name))
-                  : request.getId();
-          issueInvoice(
-              transaction,
-              request.toBuilder().setId(id).build(),
-              findUnusedId(
-                  periodId, name -> InvoicePeriods.findInvoice(transaction, name) != null));
-        });
-  }
-
-  /** Lets the invoice {@code id} replace the run of {@code periodId}, unless it has another run. */
-  public static void adoptRunInvoice(Transaction transaction, String id, String periodId) {
-    transaction.runInNamespace(
-        NAMESPACE, () -> InvoicePeriods.adoptInvoice(transaction, id, periodId));
-  }
-
-  private static String findUnusedId(String id, Predicate<String> isUsed) {
-    return isUsed.test(id) ? findUnusedId(id + PERIOD_SUFFIX, isUsed) : id;
-  }
-
   private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {
-    InvoiceDraft.checkRequest(request);
+    return recreateInvoice(transaction, InvoiceRecreation.newBuilder().setRequest(request).build());
+  }
+
+  private static Invoice recreateInvoice(Transaction transaction, InvoiceRecreation input) {
+    InvoiceRequest request = InvoiceDraft.checkRequest(input.getRequest());
     if (hasInvoice(transaction, request.getId())) {
       throw new RejectedException(
           Rejections.ALREADY_EXISTS,
@@ -268,25 +242,21 @@ public final class Invoices {
       InvoiceDraft.checkCurrency(request.getCurrency());
       InvoiceDraft.checkPeriodEnd(request);
     }
-    return issueInvoice(
-        transaction, request, InvoicePeriods.selectPeriodId(transaction, request.getId()));
-  }
-
-  private static Invoice issueInvoice(
-      Transaction transaction, InvoiceRequest request, String periodId) {
-    long number = transaction.add(EntryNames.LAST_INVOICE_NUMBER, 1);
-    transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
-    Invoice.Builder invoice =
-        InvoiceDraft.buildInvoice(transaction, request)
-            .setNumber(number)
-            .setRequiresAmount(transaction.isRestored());
-    if (!periodId.equals(request.getId())) {
-      invoice.setPeriodId(periodId);
-      InvoicePeriods.reservePeriodId(transaction, periodId, number);
+    if ((input.hasNumber() || input.hasPeriodId()) && !transaction.isRestored()) {
+      throw new InvalidInputException("number and period_id are only accepted after a restore");
     }
-    return request.getCollect() && InvoiceCollection.isCollectable(invoice)
-        ? InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false)
-        : putInvoice(transaction, invoice);
+    return RunInvoices.issueCallerInvoice(
+        transaction,
+        request.getId(),
+        input.hasPeriodId() ? Identifiers.checkIdentifier("period_id", input.getPeriodId()) : null,
+        periodId ->
+            InvoiceIssuer.issueInvoice(
+                transaction,
+                request,
+                periodId,
+                input.hasNumber()
+                    ? InvoiceNumbers.checkSkippedNumber(transaction, input.getNumber())
+                    : InvoiceNumbers.takeNextNumber(transaction)));
   }
 
   private static Page listInvoices(StateView view, PageRequest request) {

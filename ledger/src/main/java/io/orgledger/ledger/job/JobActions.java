@@ -1,8 +1,10 @@
 package io.orgledger.ledger.job;
 
+import io.orgledger.api.Codec;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoiceDraft;
-import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Job;
@@ -20,6 +22,10 @@ import java.time.Instant;
 
 /** What a job does in the write that fires it. */
 final class JobActions {
+  static final Outbox<Webhook, Empty> WEBHOOK_OUTBOX =
+      Outbox.of(
+          "webhook", Deliveries.WEBHOOK_CODEC, Codec.EMPTY, (transaction, id, webhook, none) -> {});
+
   private static final int MAX_PAYLOAD_BYTES = 256 << 10;
 
   /** Leaves room for the scheduled time, which the id of each invoice appends. */
@@ -47,18 +53,12 @@ final class JobActions {
   static void applyNextAction(Transaction transaction, Job state) {
     JobDefinition job = JobActionStore.getNextAction(transaction, state);
     Instant scheduledTime = Instant.ofEpochMilli(state.getNextRunAtMillis());
-    Instant periodTime = JobPeriods.getNextPeriodTime(state);
     if (job.hasEvent()) {
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
-      Invoices.createRunInvoice(
-          transaction,
-          toInvoiceRequest(job, scheduledTime),
-          JobInvoiceIds.formatId(job, periodTime),
-          JobInvoiceIds.listFormerPeriodIds(state),
-          JobRuns.isNextRunPostponed(state));
+      RunInvoices.issueRunInvoice(transaction, state, toInvoiceRequest(job, scheduledTime));
     } else {
-      enqueueWebhook(transaction, job, scheduledTime, periodTime);
+      enqueueWebhook(transaction, job, scheduledTime, JobPeriods.getNextPeriodTime(state));
     }
   }
 
@@ -67,7 +67,7 @@ final class JobActions {
     String payload = job.getWebhookPayloadJson();
     String cause = "job " + periodTime + " " + job.getId();
     transaction.enqueue(
-        Jobs.WEBHOOK_OUTBOX,
+        WEBHOOK_OUTBOX,
         Deliveries.deriveId(transaction, cause),
         Webhook.newBuilder()
             .setTimeMillis(scheduledTime.toEpochMilli())
@@ -86,7 +86,7 @@ final class JobActions {
 
   private static InvoiceRequest toInvoiceRequest(JobDefinition job, Instant scheduledTime) {
     InvoiceRequest.Builder request =
-        job.getInvoice().toBuilder().setId(JobInvoiceIds.formatId(job, scheduledTime));
+        job.getInvoice().toBuilder().setId(JobInvoiceId.formatId(job.getId(), scheduledTime));
     if (request.hasUsageBeforeMillis()) {
       request.setUsageBeforeMillis(scheduledTime.toEpochMilli());
     }

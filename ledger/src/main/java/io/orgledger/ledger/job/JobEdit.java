@@ -54,7 +54,7 @@ final class JobEdit {
     // Format 1 keeps no run of a cancelled job, so one may have been due.
     boolean hasCancelledRuns =
         cancelled && (job.getEarlierRunsCount() > 0 || !job.hasDefinitionRunMillis());
-    if (cancelled && !hasEquivalentCron()) {
+    if (cancelled && !oldSchedule.hasEquivalentCron(newSchedule)) {
       job.clearEarlierRuns();
     }
     if (failed || cancelled) {
@@ -70,9 +70,11 @@ final class JobEdit {
       recordMove(oldNextRun.toEpochMilli());
     }
     Job.Builder caughtUp = JobRuns.skipEarlierRuns(job);
-    Optional<Duration> scheduleShift = history.findRevertingShift().or(this::findZoneShift);
+    Optional<Duration> scheduleShift =
+        history.findRevertingShift().or(() -> oldSchedule.findZoneShift(newSchedule, now));
     // The periods depend only on the sequence of edits, which a restore repeats at other times.
-    Duration periodShift = scheduleShift.or(this::findTimeOfDayShift).orElse(null);
+    Duration periodShift =
+        scheduleShift.or(() -> oldSchedule.findTimeOfDayShift(newSchedule)).orElse(null);
     Duration runShift =
         caughtUp.hasLastRunAtMillis() && !hasCancelledRuns
             ? periodShift
@@ -135,15 +137,6 @@ final class JobEdit {
     return job.hasPeriodMapping() ? runs.setPeriodMapping(job.getPeriodMapping()) : runs;
   }
 
-  private boolean hasEquivalentCron() {
-    CronSchedule oldCron = oldSchedule.getCron();
-    CronSchedule newCron = newSchedule.getCron();
-    return oldCron != null
-        && newCron != null
-        && (oldDefinition.getCron().equals(newDefinition.getCron())
-            || oldCron.getPattern().isEquivalent(newCron.getPattern()));
-  }
-
   private void replaceAction(DueRuns.Builder runs) {
     JobDefinition earlier = runs.getDefinition();
     JobDefinition.Builder replaced = newDefinition.toBuilder().setTimezone(earlier.getTimezone());
@@ -187,31 +180,6 @@ final class JobEdit {
       after = getLatest(after, now);
     }
     return cron.findNextRun(getLatest(after, lastRun));
-  }
-
-  /** Returns the shift of an edit that keeps the local times or the instants of the runs. */
-  private Optional<Duration> findZoneShift() {
-    CronSchedule oldCron = oldSchedule.getCron();
-    CronSchedule newCron = newSchedule.getCron();
-    if (oldCron == null || newCron == null) {
-      return Optional.empty();
-    }
-    return hasEquivalentCron() ? Optional.of(Duration.ZERO) : oldCron.findZoneShift(newCron, now);
-  }
-
-  /** Returns the shift of an edit that keeps the local dates of a schedule with one time of day. */
-  private Optional<Duration> findTimeOfDayShift() {
-    CronSchedule oldCron = oldSchedule.getCron();
-    CronSchedule newCron = newSchedule.getCron();
-    if (oldCron == null || newCron == null || !oldCron.getPattern().hasOneTimeOfDay()) {
-      return Optional.empty();
-    }
-    CronPattern oldPattern = oldCron.getPattern();
-    CronPattern newPattern = newCron.getPattern();
-    return Optional.of(
-            Duration.between(
-                oldPattern.listTimesOfDay().get(0), newPattern.listTimesOfDay().get(0)))
-        .filter(shift -> oldPattern.isEquivalent(newPattern, shift));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.orgledger.ledger.job;
 
 import io.orgledger.ledger.proto.DueRuns;
+import io.orgledger.ledger.proto.DueRunsOrBuilder;
 import io.orgledger.ledger.proto.FormerSchedule;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
@@ -9,7 +10,6 @@ import io.orgledger.ledger.proto.PeriodMapping;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class JobPeriods {
   /** Every run rewrites them. */
   static final int MAX_FORMER_SCHEDULE_COUNT = 20;
-
-  /**
-   * How far after a period time its run is searched. One edit moves a run by about a day at most.
-   */
-  private static final Duration MAX_RUN_DELAY = Duration.ofDays(366);
 
   private JobPeriods() {}
 
@@ -39,7 +34,7 @@ final class JobPeriods {
     Instant run = Instant.ofEpochMilli(job.getNextRunAtMillis());
     Instant time =
         job.getEarlierRunsCount() > 0
-            ? getPeriodTime(job.getEarlierRuns(0), JobRuns.getNominalTime(job.getEarlierRuns(0)))
+            ? getPeriodTime(job.getEarlierRuns(0), getNominalTime(job.getEarlierRuns(0)))
             : getPeriodTime(job.getDefinition(), job.getPeriodMapping(), run);
     long lastMillis = getLastPeriodMillis(job);
     return job.hasLastRunAtMillis() && time.toEpochMilli() <= lastMillis
@@ -52,6 +47,12 @@ final class JobPeriods {
     return job.hasLastPeriodMillis() ? job.getLastPeriodMillis() : job.getLastRunAtMillis();
   }
 
+  /** Returns the time of the first of {@code runs} in their definition's schedule. */
+  static Instant getNominalTime(DueRunsOrBuilder runs) {
+    return Instant.ofEpochMilli(
+        runs.hasNominalRunMillis() ? runs.getNominalRunMillis() : runs.getFirstRunMillis());
+  }
+
   private static Instant getPeriodTime(DueRuns runs, Instant run) {
     return getPeriodTime(runs.getDefinition(), runs.getPeriodMapping(), run);
   }
@@ -60,55 +61,12 @@ final class JobPeriods {
     return PeriodMappings.newPeriodFunction(definition, mapping).apply(run);
   }
 
-  /** Returns whether the next run of {@code job}, or a later one, has {@code periodTime}. */
-  static boolean hasPendingRun(JobOrBuilder job, Instant periodTime) {
-    if (!job.hasNextRunAtMillis()) {
-      return false;
-    }
-    Instant nextPeriodTime = getNextPeriodTime(job);
-    if (!periodTime.isAfter(nextPeriodTime)) {
-      return periodTime.equals(nextPeriodTime);
-    }
-    return job.getEarlierRunsList().stream()
-            .anyMatch(
-                runs ->
-                    hasRun(
-                        runs.getDefinition(),
-                        runs.getPeriodMapping(),
-                        JobRuns.getNominalTime(runs),
-                        JobRuns.getLastNominalTime(runs),
-                        periodTime))
-        || JobRuns.findDefinitionRun(job)
-            .filter(
-                first ->
-                    hasRun(
-                        job.getDefinition(),
-                        job.getPeriodMapping(),
-                        first,
-                        periodTime.plus(MAX_RUN_DELAY),
-                        periodTime))
-            .isPresent();
-  }
-
-  private static boolean hasRun(
-      JobDefinition definition,
-      PeriodMapping mapping,
-      Instant firstRun,
-      Instant endTime,
-      Instant periodTime) {
-    UnaryOperator<Instant> toPeriodTime = PeriodMappings.newPeriodFunction(definition, mapping);
-    Instant latestRun =
-        new JobSchedule(definition)
-            .getLatestRun(firstRun, endTime, run -> !toPeriodTime.apply(run).isAfter(periodTime));
-    return toPeriodTime.apply(latestRun).equals(periodTime);
-  }
-
   /** Gives {@code job}, which still has its old definition, the mapping of {@code edited}. */
   static void updateMapping(
       Job.Builder job, JobDefinition edited, @Nullable Duration shift, Instant now) {
     FormerSchedule former =
         FormerSchedule.newBuilder()
-            .setDefinition(job.getDefinition().toBuilder().clearId().clearAction())
+            .setDefinition(JobSchedule.removeAction(job.getDefinition()))
             .setPeriodMapping(job.getPeriodMapping())
             .build();
     PeriodMappings.deriveMapping(job, edited, shift, now)

@@ -73,7 +73,7 @@ final class JobRuns {
     setLastRun(job, earlier, run);
     if (earlier.hasNominalRunMillis()) {
       schedule
-          .findNextRun(getNominalTime(earlier))
+          .findNextRun(JobPeriods.getNominalTime(earlier))
           .ifPresent(time -> earlier.setNominalRunMillis(time.toEpochMilli()));
       nextRun = Optional.of(run.plusMillis(1));
     }
@@ -92,25 +92,6 @@ final class JobRuns {
       setLastRun(copy, runs, Instant.ofEpochMilli(runs.getLastRunMillis()));
     }
     return copy;
-  }
-
-  /** Returns the time of the first of {@code runs} in their definition's schedule. */
-  static Instant getNominalTime(DueRunsOrBuilder runs) {
-    return Instant.ofEpochMilli(
-        runs.hasNominalRunMillis() ? runs.getNominalRunMillis() : runs.getFirstRunMillis());
-  }
-
-  /** Returns the time of the last of {@code runs} in their definition's schedule. */
-  static Instant getLastNominalTime(DueRuns runs) {
-    if (!runs.hasNominalRunMillis()) {
-      return Instant.ofEpochMilli(runs.getLastRunMillis());
-    }
-    var schedule = new JobSchedule(runs.getDefinition());
-    Instant time = getNominalTime(runs);
-    for (long millis = runs.getFirstRunMillis(); millis < runs.getLastRunMillis(); millis++) {
-      time = schedule.findNextRun(time).orElse(time);
-    }
-    return time;
   }
 
   private static void setLastRun(Job.Builder job, DueRunsOrBuilder runs, Instant run) {

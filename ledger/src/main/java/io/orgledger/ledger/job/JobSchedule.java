@@ -2,6 +2,7 @@ package io.orgledger.ledger.job;
 
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.value.InvalidInputException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Optional;
@@ -23,6 +24,44 @@ final class JobSchedule {
         definition.hasCron()
             ? CronSchedule.parse(definition.getCron(), definition.getTimezone())
             : null;
+  }
+
+  /** Returns only the schedule of {@code definition}, without its id and action. */
+  static JobDefinition removeAction(JobDefinition definition) {
+    return definition.toBuilder().clearId().clearAction().build();
+  }
+
+  boolean isCronRun(Instant time) {
+    return cron != null && cron.isRun(time);
+  }
+
+  boolean hasEquivalentCron(JobSchedule other) {
+    return cron != null
+        && other.cron != null
+        && (definition.getCron().equals(other.definition.getCron())
+            || cron.getPattern().isEquivalent(other.cron.getPattern()));
+  }
+
+  /** Returns the shift to {@code other}, if that keeps the local times or the instants. */
+  Optional<Duration> findZoneShift(JobSchedule other, Instant now) {
+    if (cron == null || other.cron == null) {
+      return Optional.empty();
+    }
+    return hasEquivalentCron(other)
+        ? Optional.of(Duration.ZERO)
+        : cron.findZoneShift(other.cron, now);
+  }
+
+  /** Returns the shift to {@code other}, if both have the same dates and one time of day. */
+  Optional<Duration> findTimeOfDayShift(JobSchedule other) {
+    if (cron == null || other.cron == null || !cron.getPattern().hasOneTimeOfDay()) {
+      return Optional.empty();
+    }
+    CronPattern pattern = cron.getPattern();
+    CronPattern otherPattern = other.cron.getPattern();
+    return Optional.of(
+            Duration.between(pattern.listTimesOfDay().get(0), otherPattern.listTimesOfDay().get(0)))
+        .filter(shift -> pattern.isEquivalent(otherPattern, shift));
   }
 
   /** Returns the cron schedule, or null for a one-time job. */

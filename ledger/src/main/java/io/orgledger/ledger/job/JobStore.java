@@ -46,8 +46,7 @@ final class JobStore {
     if (previous != null) {
       JobActionStore.deleteUnusedActions(transaction, decodeJob(transaction, previous), job);
     }
-    transaction.put(
-        name, Codecs.JOB, JobGuard.addGuard(JobActionStore.extractActions(transaction, job)));
+    transaction.put(name, Codecs.JOB, JobActionStore.extractActions(transaction, job));
     if (previous != null && previous.length > MAX_REWRITTEN_BYTES) {
       transaction.delete(getProgressName(job));
     }
@@ -56,9 +55,7 @@ final class JobStore {
   /** Stores {@code job}, which differs from {@code previous} only by a completed run. */
   static void putProgress(Transaction transaction, Job previous, Job job) {
     byte[] stored = transaction.get(EntryNames.ofJob(job.getDefinition().getId()));
-    if (stored == null
-        || stored.length <= MAX_REWRITTEN_BYTES
-        || JobGuard.isRequired(previous) != JobGuard.isRequired(job)) {
+    if (stored == null || stored.length <= MAX_REWRITTEN_BYTES) {
       putJob(transaction, job);
       return;
     }

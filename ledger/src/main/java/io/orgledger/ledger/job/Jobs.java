@@ -28,7 +28,6 @@ import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.ledger.value.WorkStatuses;
-import io.orgledger.ledger.webhook.Deliveries;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
@@ -46,9 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Jobs {
   /** Delivers the webhooks of jobs. Any answer only removes the entry. */
-  public static final Outbox<Webhook, Empty> WEBHOOK_OUTBOX =
-      Outbox.of(
-          "webhook", Deliveries.WEBHOOK_CODEC, Codec.EMPTY, (transaction, id, webhook, none) -> {});
+  public static final Outbox<Webhook, Empty> WEBHOOK_OUTBOX = JobActions.WEBHOOK_OUTBOX;
 
   /** Creates or replaces a job. No edit repeats a past run or drops a due one. */
   public static final Command<JobDefinition, Job> PUT =
@@ -153,8 +150,9 @@ public final class Jobs {
     if (timer != null) {
       alignTimers(transaction, timer, previous);
     }
-    JobInvoiceIds.adoptInvoices(transaction, previous);
-    return storeJob(transaction, new JobEdit(previous, definition, now).apply(failed));
+    Job.Builder edited = new JobEdit(previous, definition, now).apply(failed);
+    RunClaimStore.openClaims(transaction, previous).applyEdit(edited.build());
+    return storeJob(transaction, edited);
   }
 
   /** A run that is quarantined, or that an old holder refused, has an error but has not failed. */

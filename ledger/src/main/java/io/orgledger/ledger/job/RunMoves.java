@@ -4,7 +4,6 @@ import io.orgledger.ledger.proto.DueRuns;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobOrBuilder;
 import io.orgledger.ledger.proto.RunMove;
-import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -45,10 +44,6 @@ final class RunMoves {
     job.clearRunMoves().addAllRunMoves(moves);
   }
 
-  static boolean hasPendingMove(Job job) {
-    return job.getRunMovesList().stream().anyMatch(move -> isPending(job, move));
-  }
-
   /** An edit can remove the run of {@code move}, and an edit back restores it. */
   private static boolean isPending(JobOrBuilder job, RunMove move) {
     return move.getCurrentMillis() > job.getLastRunAtMillis()
@@ -64,14 +59,5 @@ final class RunMoves {
         .filter(move -> move.getFormerMillis() == formerMillis && isPending(job, move))
         .mapToLong(RunMove::getCurrentMillis)
         .findFirst();
-  }
-
-  /** Returns the period ids that the run at {@code runMillis} had before its moves. */
-  static List<String> listFormerPeriodIds(Job job, long runMillis) {
-    return job.getRunMovesList().stream()
-        .filter(move -> move.getCurrentMillis() == runMillis)
-        .map(move -> Instant.ofEpochMilli(move.getFormerMillis()))
-        .map(time -> JobInvoiceIds.formatId(job.getDefinition(), time))
-        .toList();
   }
 }

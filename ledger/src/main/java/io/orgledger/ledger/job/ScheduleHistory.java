@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ScheduleHistory {
   private final ScheduleRecord oldRecord;
   private final ScheduleRecord newRecord;
+  private final @Nullable CronSchedule newCron;
   private final boolean keepsSchedule;
 
   /** The schedules before the old one, newest first. */
@@ -33,17 +34,22 @@ final class ScheduleHistory {
   ScheduleHistory(JobOrBuilder job, JobDefinition edited) {
     oldRecord = createRecord(job.getDefinition());
     newRecord = createRecord(edited);
-    CronSchedule cron = new JobSchedule(edited).getCron();
-    keepsSchedule = hasSchedule(oldRecord, cron);
+    newCron = new JobSchedule(edited).getCron();
+    keepsSchedule = isNewSchedule(oldRecord.getSchedule());
     List<ScheduleRecord> records = job.getScheduleHistoryList();
     // An earlier release replaces the definition without updating the history.
     boolean isCurrent = !records.isEmpty() && records.get(0).equals(oldRecord);
     formerRecords = isCurrent ? records.subList(1, records.size()) : List.of();
     matchIndex =
         IntStream.range(0, formerRecords.size())
-            .filter(index -> hasSchedule(formerRecords.get(index), cron))
+            .filter(index -> isNewSchedule(formerRecords.get(index).getSchedule()))
             .findFirst()
             .orElse(-1);
+  }
+
+  /** Returns whether the edit undoes all edits since the job had {@code schedule}. */
+  boolean isEditBackTo(JobDefinition schedule) {
+    return matchIndex >= 0 && isNewSchedule(schedule);
   }
 
   /** Returns the shift that reverts all edits since the new schedule, if each of them had one. */
@@ -96,16 +102,14 @@ final class ScheduleHistory {
   }
 
   private static ScheduleRecord createRecord(JobDefinition definition) {
-    return ScheduleRecord.newBuilder()
-        .setSchedule(definition.toBuilder().clearId().clearAction())
-        .build();
+    return ScheduleRecord.newBuilder().setSchedule(JobSchedule.removeAction(definition)).build();
   }
 
-  private static boolean hasSchedule(ScheduleRecord record, @Nullable CronSchedule cron) {
-    CronSchedule recorded = new JobSchedule(record.getSchedule()).getCron();
-    return cron != null
-        && recorded != null
-        && cron.hasRulesOf(record.getSchedule().getTimezone())
-        && cron.getPattern().isEquivalent(recorded.getPattern());
+  private boolean isNewSchedule(JobDefinition schedule) {
+    CronSchedule cron = new JobSchedule(schedule).getCron();
+    return newCron != null
+        && cron != null
+        && newCron.hasRulesOf(schedule.getTimezone())
+        && newCron.getPattern().isEquivalent(cron.getPattern());
   }
 }

@@ -13,6 +13,9 @@ public final class EntryNames {
   /** Counter: the number of the newest invoice. {@code clearKey} keeps it. */
   public static final String LAST_INVOICE_NUMBER = "N";
 
+  /** Counter: the part of the last number that restores have skipped. {@code clearKey} keeps it. */
+  public static final String INVOICE_NUMBER_OFFSET = "O";
+
   /** Counter: how often the organization was erased. {@code clearKey} increments it. */
   public static final String ERASURE_COUNT = "E";
 
@@ -43,6 +46,7 @@ public final class EntryNames {
   private static final String INVOICE_ID_PREFIX = "n";
   private static final String JOB_PROGRESS_PREFIX = "p";
   private static final String JOB_ACTION_PREFIX = "s";
+  private static final String CLAIM_PREFIX = "oc";
   private static final String PERIOD_ID_PREFIX = "oi";
   private static final String MATCHED_RUN_COUNT_PREFIX = "or";
   private static final HexFormat HEX = HexFormat.of();
@@ -103,7 +107,27 @@ public final class EntryNames {
     return PERIOD_ID_PREFIX + periodId;
   }
 
-  /** Names a counter of the runs that found the invoice {@code number} by their id or period. */
+  /** Names an empty entry, which says that the claims of the job {@code jobId} are stored. */
+  public static String ofClaimMarker(String jobId) {
+    return CLAIM_PREFIX + HEX.toHexDigits((short) jobId.length()) + jobId;
+  }
+
+  /** Returns the prefix of the job's {@code RunClaim} entries. */
+  public static String ofClaimPrefix(String jobId) {
+    return ofClaimMarker(jobId) + "/";
+  }
+
+  public static String ofAttachedClaim(String jobId, long runMillis) {
+    return ofClaimPrefix(jobId) + "a" + HEX.toHexDigits(runMillis);
+  }
+
+  public static String ofDetachedClaim(String jobId, long invoiceNumber) {
+    return ofClaimPrefix(jobId) + "d" + HEX.toHexDigits(invoiceNumber);
+  }
+
+  /**
+   * Names a counter that is positive once that invoice has replaced a run without stored claims.
+   */
   public static String ofMatchedRunCount(long number) {
     return MATCHED_RUN_COUNT_PREFIX + HEX.toHexDigits(number);
   }

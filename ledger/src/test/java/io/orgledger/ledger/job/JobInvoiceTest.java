@@ -4,11 +4,8 @@ import static io.orgledger.ledger.job.JobFixture.parseTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.api.RejectedException;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Invoice;
-import io.orgledger.ledger.proto.Job;
-import io.orgledger.ledger.proto.WorkStatus;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -260,7 +257,7 @@ class JobInvoiceTest {
   }
 
   @Test
-  void forgetsMoveOfCancelledRunAtNextRun() {
+  void keepsClaimOfCancelledRunAtItsTime() {
     JobState job = createMovedRun();
     job.createInvoice(formatId("09:00"), 1);
     job.cancelJob();
@@ -270,18 +267,9 @@ class JobInvoiceTest {
 
     job.fireUntil(2);
 
-    assertThat(job.listInvoices()).hasSize(3);
-  }
-
-  @Test
-  void guardsMoveOnlyWhileItsRunIsScheduled() {
-    Job.Builder job = Job.newBuilder();
-    RunMoves.recordMove(job, 60_000, 120_000);
-
-    job.getDefinitionBuilder().setRunAtMillis(120_000);
-    assertThat(JobGuard.isRequired(job.build())).isTrue();
-    job.getDefinitionBuilder().setCron("* * * * *");
-    assertThat(JobGuard.isRequired(job.build())).isFalse();
+    assertThat(job.listInvoices())
+        .extracting(Invoice::getId)
+        .containsExactly(formatId("09:00"), formatId("08:00"));
   }
 
   private static JobState createMovedRun() {
@@ -362,11 +350,20 @@ class JobInvoiceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UTC", WESTERN_ZONE, "Asia/Tokyo"})
-  void movesInvoiceThatOldHolderCreatedWithItsRun(String zone) {
+  @CsvSource({
+    "UTC, 2",
+    "UTC, 3",
+    "Atlantic/Azores, 2",
+    "Atlantic/Azores, 3",
+    "Asia/Tokyo, 2",
+    "Asia/Tokyo, 3"
+  })
+  void movesInvoiceThatOldHolderCreatedWithItsRun(String zone, int featureLevel) {
+    state.featureLevel = 2;
     state.putJob(CRON, EASTERN_ZONE, 1);
     state.createInvoiceOnOldHolder(formatId("08:00"), 2);
     state.collectOnOldHolder(1);
+    state.featureLevel = featureLevel;
     state.putJob(CRON, zone, 1);
     state.fireUntil(3);
 
@@ -388,42 +385,16 @@ class JobInvoiceTest {
   }
 
   @Test
-  void billsEachPeriodAfterRevertedEditAndRollback() {
+  void repeatsWebhookIdOfOldHoldersInvoiceThatStatesItsPeriodId() {
     state.putJob(CRON, EASTERN_ZONE, 1);
-    state.createInvoice(formatId("09:00"), 1);
-    state.putJob(CRON, "UTC", 1);
-    state.time = parseTime("02-01T12:00");
-
-    state.fireDueRunsOnOldHolder();
-    state.fireDueRuns();
-
-    assertThat(state.listInvoices()).hasSize(3);
-  }
-
-  @Test
-  void repeatsWebhookIdOfCollectionThatOldHolderWasAskedFor() {
-    state.putJob(CRON, EASTERN_ZONE, 1);
-    state.fireUntil(1);
-    restored = state.exportState();
-
+    state.createInvoiceOnOldHolder(formatId("08:00"), 1);
     state.collectOnOldHolder(1);
 
+    restored.putJob(CRON, EASTERN_ZONE, 1);
+    restored.recreateInvoicesWithPeriodIds(state);
+    restored.fireUntil(1);
+
     assertThat(restored.collectInvoices()).isEqualTo(state.collectInvoices());
-  }
-
-  @Test
-  void keepsActionOfDueRunThatOldHolderRefused() {
-    state.putJob(CRON, EASTERN_ZONE, 1);
-    state.time = parseTime("02-01T08:30");
-    state.putJob(CRON, EASTERN_ZONE, 2);
-    state.fireDueRunsOnOldHolder();
-    WorkStatus status = state.getJob().getStatus();
-
-    state.putJob(CRON, EASTERN_ZONE, 2);
-    state.fireUntil(2);
-
-    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(1L, 2L);
-    assertThat(status).isEqualTo(WorkStatus.WORK_STATUS_SCHEDULED);
   }
 
   @Test
@@ -441,7 +412,6 @@ class JobInvoiceTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the invoices of three periods")
   void coversPeriodWithRecreatedInvoiceThatPrecededEarlierRun() {
     state.putJob(CRON, EASTERN_ZONE, 1);
     state.createInvoice(formatId("09:00"), 1);
@@ -449,17 +419,10 @@ class JobInvoiceTest {
 
     restored.time = parseTime("02-01T12:00");
     restored.putJob(CRON, EASTERN_ZONE, 1);
-    for (Invoice invoice : state.listInvoices()) {
-      try {
-        restored.createInvoice(invoice.getId(), 1);
-      } catch (RejectedException e) {
-        // The restore procedure uses another id if the period has an invoice.
-        restored.createInvoice("recreated-" + invoice.getId(), 1);
-      }
-    }
+    restored.recreateInvoicesWithPeriodIds(state);
     restored.fireUntil(3);
 
-    assertThat(restored.listInvoices()).as("the invoices of three periods").hasSize(3);
+    assertThat(restored.collectInvoices()).hasSize(3).isEqualTo(state.collectInvoices());
   }
 
   /** Repeats the edits to {@code zones}, and then the invoices that the export lacks. */

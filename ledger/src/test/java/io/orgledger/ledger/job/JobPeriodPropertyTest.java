@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.proto.EventAction;
-import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.ScheduleRecord;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -360,11 +358,12 @@ class JobPeriodPropertyTest {
       return periods;
     }
     for (Instant period : periods) {
-      assertThat(JobPeriods.hasPendingRun(initial, period))
+      assertThat(new PendingRuns(initial).findByPeriod(period).isPresent())
           .as("%s of %s", period, initial)
           .isTrue();
-      assertThat(JobPeriods.hasPendingRun(initial, period.plusSeconds(60))).isFalse();
-      assertThat(JobPeriods.hasPendingRun(job, period)).isFalse();
+      assertThat(new PendingRuns(initial).findByPeriod(period.plusSeconds(60)).isPresent())
+          .isFalse();
+      assertThat(new PendingRuns(job.build()).findByPeriod(period).isPresent()).isFalse();
     }
     return periods;
   }
@@ -412,7 +411,7 @@ class JobPeriodPropertyTest {
   }
 
   @Test
-  void givesEachPeriodOneInvoiceAndItsWebhookIdAcrossRollbacksAndRestore() {
+  void givesEachPeriodOneInvoiceAndItsWebhookIdAcrossUpgradeAndRestore() {
     for (int seed = 0; seed < 1_000; seed++) {
       checkInvoices(seed, EXPRESSIONS, ZONES);
     }
@@ -435,6 +434,7 @@ class JobPeriodPropertyTest {
     // With few zones, edits are often reverted.
     List<String> zones = Stream.generate(() -> selectItem(allZones, random)).limit(3).toList();
     var state = new JobState(selectStartTime(random));
+    state.featureLevel = 2;
     state.putJob(cron, zones.get(0), 1);
     JobState unedited = state.exportState();
     JobState restored = state.exportState();
@@ -442,8 +442,8 @@ class JobPeriodPropertyTest {
     for (int step = 0; step < 20; step++) {
       state.time = state.time.plus(Duration.ofMinutes(random.nextInt(300)));
       switch (random.nextInt(12)) {
-        case 0, 1, 2 -> state.fireDueRuns();
-        case 3, 4 -> state.fireDueRunsOnOldHolder();
+        case 0, 1, 2, 3 -> state.fireDueRuns();
+        case 4 -> state.featureLevel = 3;
         case 5 ->
             state.listInvoices().forEach(invoice -> state.collectOnOldHolder(invoice.getNumber()));
         case 6, 7 -> createInvoiceOfNextRun(state);
@@ -483,31 +483,6 @@ class JobPeriodPropertyTest {
         assertThat(e.getCode()).isIn("invalid", "already_exists");
       }
     }
-  }
-
-  @Test
-  void keepsActionsOfDueRunsAcrossRollbacks() {
-    for (int seed = 0; seed < 200; seed++) {
-      assertThat(listTotals(seed, JobState::fireDueRunsOnOldHolder))
-          .as("totals with seed %d", seed)
-          .isEqualTo(listTotals(seed, state -> {}));
-    }
-  }
-
-  /** Puts a moved job with random amounts, of which many repeat the current definition. */
-  private static List<Long> listTotals(int seed, Consumer<JobState> beforeEdit) {
-    var random = new SplittableRandom(seed);
-    String cron = selectItem(EXPRESSIONS, random);
-    var state = new JobState(selectStartTime(random));
-    state.putJob(cron, "Asia/Tokyo", 1);
-    String zone = selectItem(ZONES, random);
-    for (int step = 0; step < 10; step++) {
-      beforeEdit.accept(state);
-      state.putJob(cron, zone, random.nextInt(1, 3));
-      state.time = state.time.plus(Duration.ofMinutes(random.nextInt(600)));
-    }
-    state.fireDueRuns();
-    return state.listInvoices().stream().map(Invoice::getTotal).toList();
   }
 
   private static Instant selectStartTime(SplittableRandom random) {

@@ -7,15 +7,16 @@ import io.orgledger.api.NameRange;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRecreation;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
-import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.webhook.Deliveries;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -29,13 +30,14 @@ import java.util.stream.LongStream;
 
 /**
  * The entries and the timer of an organization with the invoice job {@code j}, in a map. The real
- * commands run on it, and so does a model of a holder of commit 0ae465f.
+ * commands run on it, and so does a model of the invoice commands of commit 0ae465f.
  */
 final class JobState {
   Instant time;
   boolean paused;
+  int featureLevel = 3;
 
-  private final Map<String, byte[]> entries = new HashMap<>();
+  final Map<String, byte[]> entries = new HashMap<>();
   private final Transaction transaction =
       (Transaction)
           Proxy.newProxyInstance(
@@ -53,6 +55,7 @@ final class JobState {
     var copy = new JobState(time);
     copy.entries.putAll(entries);
     copy.timer = timer;
+    copy.featureLevel = featureLevel;
     copy.restored = true;
     copy.paused = true;
     return copy;
@@ -99,6 +102,22 @@ final class JobState {
         .forEach(invoice -> createInvoice(invoice.getId(), invoice.getTotal()));
   }
 
+  /** Like {@link #recreateInvoices}, and states the period id of each invoice. */
+  void recreateInvoicesWithPeriodIds(JobState original) {
+    for (Invoice invoice : original.listInvoices().stream().skip(countInvoices()).toList()) {
+      runCommand(
+          Invoices.RECREATE,
+          InvoiceRecreation.newBuilder()
+              .setRequest(newRequest(invoice.getTotal()).setId(invoice.getId()))
+              .setPeriodId(InvoicePeriods.getPeriodId(invoice))
+              .build());
+    }
+  }
+
+  int countInvoices() {
+    return Math.toIntExact(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
+  }
+
   /** Returns the invoices, oldest first. */
   List<Invoice> listInvoices() {
     return LongStream.rangeClosed(1, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER))
@@ -133,25 +152,8 @@ final class JobState {
     }
   }
 
-  /** Commit 0ae465f parses the stored schedule, and skips a run whose id is in the index. */
-  void fireDueRunsOnOldHolder() {
-    while (isDue()) {
-      Job job = transaction.get(EntryNames.ofJob("j"), Codecs.JOB);
-      JobDefinition definition = JobRuns.getNextDefinition(job);
-      try {
-        CronSchedule.parse(definition.getCron(), definition.getTimezone());
-      } catch (InvalidInputException e) {
-        setTimer(timer.dueTime(), timer.input(), e.getCode() + ": " + e.getMessage());
-        return;
-      }
-      String id = "j-" + Instant.ofEpochMilli(job.getNextRunAtMillis());
-      if (transaction.getLong(EntryNames.ofInvoiceId(id)) == 0) {
-        createInvoiceOnOldHolder(id, definition.getInvoice().getLines(0).getAmount());
-      }
-      Job advanced = JobRuns.completeRun(job.toBuilder()).build();
-      transaction.put(EntryNames.ofJob("j"), Codecs.JOB, advanced);
-      setTimer(Instant.ofEpochMilli(advanced.getNextRunAtMillis()), new byte[0], "");
-    }
+  void failTimer(String error) {
+    setTimer(timer.dueTime(), timer.input(), error);
   }
 
   void createInvoiceOnOldHolder(String id, long amount) {
@@ -160,10 +162,10 @@ final class JobState {
     storeInvoice(Invoice.newBuilder().setId(id).setNumber(number).setTotal(amount));
   }
 
-  /** Commit 0ae465f collects an invoice that is stored as open, under the invoice's own id. */
+  /** Commit 0ae465f collects an open invoice without a period id, under the invoice's own id. */
   void collectOnOldHolder(long number) {
     Invoice stored = readStoredInvoice(number);
-    if (stored.getStatus() == Invoice.Status.STATUS_OPEN) {
+    if (stored.getStatus() == Invoice.Status.STATUS_OPEN && stored.getPeriodId().isEmpty()) {
       int count = stored.getCollectionCount() + 1;
       storeInvoice(
           stored.toBuilder()
@@ -223,6 +225,9 @@ final class JobState {
   }
 
   private Object invokeMethod(Object proxy, Method method, Object[] arguments) throws Throwable {
+    if (method.getName().equals("getFeatureLevel")) {
+      return featureLevel;
+    }
     if (method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, arguments);
     }

@@ -103,7 +103,6 @@ class JobUndoTest {
   }
 
   @Test
-  @ExpectedFailure(message = "invoices of March")
   void keepsAdvanceInvoiceIfRunMovesAgainAfterUndoneSchedule() {
     createAdvanceInvoice();
     putSchedules(state, "0 6 1 * *@UTC;0 3,15 1 * *@UTC;0 6 1 * *@UTC;0 7 1 * *@UTC");

@@ -3,6 +3,7 @@ package io.orgledger.server.endpoint;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.proto.InvoiceRecreation;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
@@ -50,7 +51,9 @@ record InvoiceEndpoints(OwnerCalls owner) {
   }
 
   private void createInvoice(Exchange exchange) {
-    InvoiceRequest request = InvoiceJson.parseRequest(JsonFields.parseObject(exchange.takeBody()));
+    InvoiceRecreation input =
+        InvoiceJson.parseRecreation(JsonFields.parseObject(exchange.takeBody()));
+    InvoiceRequest request = input.getRequest();
     owner
         .getDotSegments()
         .checkNames(
@@ -58,8 +61,13 @@ record InvoiceEndpoints(OwnerCalls owner) {
             "invoice",
             Invoices.GET,
             Stream.of(request.getId()),
-            () ->
-                owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice));
+            () -> {
+              if (input.hasNumber() || input.hasPeriodId()) {
+                owner.runCommand(exchange, Invoices.RECREATE, input, 201, InvoiceJson::putInvoice);
+              } else {
+                owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice);
+              }
+            });
   }
 
   private void listInvoices(Exchange exchange) {

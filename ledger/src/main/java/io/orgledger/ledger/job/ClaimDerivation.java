@@ -1,0 +1,128 @@
+package io.orgledger.ledger.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.api.Codec;
+import io.orgledger.api.Entry;
+import io.orgledger.api.NameRange;
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.invoice.InvoicePeriods;
+import io.orgledger.ledger.invoice.InvoiceStore;
+import io.orgledger.ledger.job.PendingRuns.Run;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.RunClaim;
+import io.orgledger.ledger.proto.RunPosition;
+import io.orgledger.ledger.storage.EntryNames;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Derives the claims of a job that has none stored, from the ids and period ids of its invoices:
+ * those that are older than the job, imported, or created below feature level 3.
+ */
+final class ClaimDerivation {
+  private final Transaction transaction;
+  private final Job job;
+  private final String jobId;
+  private final RunResolver resolver;
+
+  /** By invoice number: the periods that the invoice has reserved, and the time in its id. */
+  private final Map<Long, List<Instant>> periodTimes = new TreeMap<>();
+
+  private final Map<Long, Instant> idTimes = new HashMap<>();
+
+  ClaimDerivation(Transaction transaction, Job job) {
+    this.transaction = transaction;
+    this.job = job;
+    jobId = job.getDefinition().getId();
+    resolver = new RunResolver(job, transaction.getTime());
+  }
+
+  List<RunClaim> deriveClaims() {
+    for (Entry entry : scanIndex(EntryNames::ofPeriodId)) {
+      parseTime(entry.name().substring(EntryNames.ofPeriodId("").length()))
+          .ifPresent(time -> getPeriodTimes(Codec.LONG.decode(entry.value())).add(time));
+    }
+    for (Entry entry : scanIndex(EntryNames::ofInvoiceId)) {
+      if (parseTime(entry.name().substring(EntryNames.ofInvoiceId("").length())).isPresent()) {
+        getPeriodTimes(Codec.LONG.decode(entry.value()));
+      }
+    }
+    List<RunClaim> claims =
+        List.copyOf(periodTimes.keySet()).stream()
+            .flatMap(number -> findClaim(number).stream())
+            .filter(claim -> !RunClaims.isExpired(claim, job))
+            .toList();
+    return RunClaims.assignRuns(
+        claims, List.of(this::findRunOfPeriod, this::findRunOfId, this::findFormerRun));
+  }
+
+  /** Returns the index entries whose ids have the job's id and a time that may be pending. */
+  private List<Entry> scanIndex(UnaryOperator<String> toName) {
+    String firstTime = "0";
+    if (job.hasLastRunAtMillis()) {
+      long millis = Math.min(job.getLastRunAtMillis(), JobPeriods.getLastPeriodMillis(job));
+      // Without its "Z", the text precedes that of each fraction of the same second.
+      firstTime =
+          Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString().replace("Z", "");
+    }
+    // The colon follows the digits.
+    return transaction.scan(
+        new NameRange(toName.apply(jobId + "-" + firstTime), toName.apply(jobId + "-:")),
+        Integer.MAX_VALUE);
+  }
+
+  private Optional<RunClaim> findClaim(long number) {
+    if (transaction.getLong(EntryNames.ofMatchedRunCount(number)) != 0) {
+      return Optional.empty();
+    }
+    Invoice invoice = requireNonNull(InvoiceStore.findInvoice(transaction, number));
+    List<Instant> periods = getPeriodTimes(number);
+    parseTime(InvoicePeriods.getPeriodId(invoice)).ifPresent(time -> periods.add(0, time));
+    if (periods.isEmpty()) {
+      return Optional.empty();
+    }
+    List<RunPosition> positions = new ArrayList<>();
+    periods.stream().distinct().map(resolver::listFormerPositions).forEach(positions::addAll);
+    parseTime(invoice.getId())
+        .ifPresent(
+            time -> {
+              idTimes.put(number, time);
+              positions.add(RunClaims.createFixedPosition(time));
+            });
+    return Optional.of(RunClaims.createClaim(number, periods.get(0), positions));
+  }
+
+  private Stream<Run> findRunOfPeriod(RunClaim claim) {
+    return getPeriodTimes(claim.getInvoiceNumber()).stream()
+        .flatMap(time -> resolver.getRuns().findByPeriod(time).stream());
+  }
+
+  private Stream<Run> findRunOfId(RunClaim claim) {
+    return Stream.ofNullable(idTimes.get(claim.getInvoiceNumber()))
+        .flatMap(time -> resolver.getRuns().findByTime(time).stream());
+  }
+
+  private Stream<Run> findFormerRun(RunClaim claim) {
+    return getPeriodTimes(claim.getInvoiceNumber()).stream().flatMap(resolver::streamFormerRuns);
+  }
+
+  private List<Instant> getPeriodTimes(long number) {
+    return periodTimes.computeIfAbsent(number, unused -> new ArrayList<>());
+  }
+
+  private Optional<Instant> parseTime(String id) {
+    return JobInvoiceId.parseId(id)
+        .filter(parsed -> parsed.jobId().equals(jobId) && !parsed.hasPeriodSuffix())
+        .map(JobInvoiceId::time);
+  }
+}

@@ -1,0 +1,102 @@
+package io.orgledger.ledger.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.WorkStatus;
+import io.orgledger.ledger.storage.Codecs;
+import io.orgledger.ledger.storage.EntryNames;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How claims are stored, and how those of jobs from earlier releases are derived. */
+class RunClaimTest {
+  private static final String ADVANCE_ID = "j-2027-03-01T09:00:00Z";
+  private static final List<String> EDITS =
+      List.of("0 8 1 * *", "0 10,15 1 * *", "0 8 1 * *", "0 7 1 * *");
+
+  private final JobState state = new JobState(Instant.parse("2027-02-02T15:07:00Z"));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void keepsClaimIfLevelRisesBetweenEdits(int upgradeIndex) {
+    state.featureLevel = 2;
+    state.putJob("0 9 1 * *", "UTC", 1);
+    state.createInvoice(ADVANCE_ID, 2);
+    for (int index = 0; index < EDITS.size(); index++) {
+      state.featureLevel = index < upgradeIndex ? 2 : 3;
+      state.putJob(EDITS.get(index), "UTC", 1);
+    }
+    state.featureLevel = EDITS.size() < upgradeIndex ? 2 : 3;
+
+    state.fireUntil(2);
+
+    assertThat(state.listInvoices())
+        .extracting(Invoice::getId)
+        .containsExactly(ADVANCE_ID, "j-2027-04-01T07:00:00Z");
+    assertThatThrownBy(() -> state.createInvoice("j-2027-03-01T07:00:00Z", 1))
+        .hasMessageContaining("already has the invoice");
+  }
+
+  @Test
+  void storesClaimsFromLevel3AndDeletesEachWithItsRun() {
+    state.featureLevel = 2;
+    state.putJob("0 9 1 * *", "UTC", 1);
+    state.createInvoice(ADVANCE_ID, 2);
+    state.putJob("0 8 1 * *", "UTC", 1);
+    assertThat(listClaimEntries()).isEmpty();
+
+    state.featureLevel = 3;
+    state.putJob("0 7 1 * *", "UTC", 1);
+    assertThat(listClaimEntries()).as("the marker and one claim").hasSize(2);
+
+    // The next holder may not have seen the new level yet.
+    state.featureLevel = 2;
+    state.fireUntil(1);
+    assertThat(listClaimEntries()).containsExactly(EntryNames.ofClaimMarker("j"));
+    assertThat(state.listInvoices()).hasSize(1);
+  }
+
+  @Test
+  void replacesRunWithInvoiceThatPrecedesJobOrSchedule() {
+    state.createInvoice(ADVANCE_ID, 2);
+    state.putJob("0 9 1 * *", "UTC", 1);
+    state.createInvoice("j-2027-03-02T09:00:00Z", 3);
+    state.putJob("0 9 1,2 * *", "UTC", 1);
+    state.putJob("0 6 1,2 * *", "UTC", 1);
+
+    state.fireUntil(3);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(2L, 3L, 1L);
+  }
+
+  @Test
+  void runsAndRepairsJobThatEarlierReleaseGuarded() {
+    state.putJob("0 9 1 * *", "UTC", 1);
+    Job.Builder stored = Codecs.JOB.decode(state.entries.get(EntryNames.ofJob("j"))).toBuilder();
+    stored.getDefinitionBuilder().setCron("upgrade the holder to use the schedule 0 9 1 * *");
+    state.entries.put(EntryNames.ofJob("j"), stored.build().toByteArray());
+    state.time = Instant.parse("2027-03-01T09:00:01Z");
+    state.failTimer("invalid: cron must be valid, got \"" + stored.getDefinition().getCron());
+    assertThat(state.getJob().getStatus()).isEqualTo(WorkStatus.WORK_STATUS_SCHEDULED);
+
+    state.putJob("0 8 1 * *", "UTC", 2);
+    state.fireUntil(2);
+
+    assertThat(state.listInvoices()).extracting(Invoice::getTotal).containsExactly(1L, 2L);
+    assertThat(
+            Codecs.JOB.decode(state.entries.get(EntryNames.ofJob("j"))).getDefinition().getCron())
+        .isEqualTo("0 8 1 * *");
+  }
+
+  private List<String> listClaimEntries() {
+    return state.entries.keySet().stream()
+        .filter(name -> name.startsWith(EntryNames.ofClaimMarker("j")))
+        .toList();
+  }
+}
