@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * ended and the manifest is written, so an interrupted export cannot be mistaken for a backup.
  */
 public final class Exporter {
-  static final String PARTIAL_SUFFIX = ".partial";
-
   /** The heap for the items of finished scans, whose encoding is up to six times as large. */
   private static final int QUEUE_HEAP_DIVISOR = 64;
 
@@ -64,7 +62,7 @@ public final class Exporter {
     this.pageSize = pageSize;
     this.listener = listener;
     this.file = file.toAbsolutePath();
-    partialFile = Path.of(this.file + PARTIAL_SUFFIX);
+    partialFile = Path.of(this.file + PartialFile.PARTIAL_SUFFIX);
     checkpointFile = Path.of(this.file + ".checkpoint");
   }
 

@@ -55,17 +55,18 @@ final class ImportFile {
     // Sorts hashes, which take 16 MB for 2 million organizations.
     LongStream.Builder builder = LongStream.builder();
     readParts(
-        (problem, line) -> MalformedLine.findOrgs(line).forEach(org -> builder.add(hashOrg(org))),
+        (problem, line) ->
+            MalformedLine.findOrgs(line).forEach(org -> builder.add(SnapshotFormat.hashOrg(org))),
         (start, part) -> {
           verifier.addLine(part);
           if (part.kind() != Part.Kind.MANIFEST
               && (previousPart == null || !part.followsPart(previousPart))) {
-            builder.add(hashOrg(part.org()));
+            builder.add(SnapshotFormat.hashOrg(part.org()));
           }
           previousPart = part.withoutJson();
         });
     verifier.finishFile();
-    if (hasFormat1Lines() && file.toString().endsWith(Exporter.PARTIAL_SUFFIX)) {
+    if (hasFormat1Lines() && file.toString().endsWith(PartialFile.PARTIAL_SUFFIX)) {
       manifestProblems.add("the file's name is that of an interrupted export");
     }
     long[] hashes = builder.build().sorted().toArray();
@@ -106,7 +107,7 @@ final class ImportFile {
         new OrgAssembler(
             onBadLine,
             org -> {
-              if (repeatedOrgs.contains(hashOrg(org.first().org()))) {
+              if (repeatedOrgs.contains(SnapshotFormat.hashOrg(org.first().org()))) {
                 onBadLine.accept(
                     org.first()
                         .formatProblem(
@@ -133,10 +134,6 @@ final class ImportFile {
         });
     assembler.discardParts();
     manifestProblems.forEach(onBadLine);
-  }
-
-  static long hashOrg(String org) {
-    return Hashing.xxh3_64().hashCharsToLong(org);
   }
 
   private static long hashLine(Part part) {

@@ -13,6 +13,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 
 /** The output of an unfinished export, which one process at a time may write and rename. */
 final class PartialFile implements Closeable {
+  static final String PARTIAL_SUFFIX = ".partial";
+
   private final Path path;
   private final Object fileKey;
   private final FileChannel channel;

@@ -1,5 +1,6 @@
 package io.orgledger.backup;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.api.Entry;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.ImportTransaction;
@@ -239,8 +240,12 @@ final class SnapshotFormat {
         item.getText("last_error"));
   }
 
+  static long hashOrg(String org) {
+    return Hashing.xxh3_64().hashCharsToLong(org);
+  }
+
   private static String formatOrgHash(String org) {
-    return HEX.toHexDigits(ImportFile.hashOrg(org));
+    return HEX.toHexDigits(hashOrg(org));
   }
 
   static String getHexDigits(JsonFields item, String name, int digitCount) {

@@ -143,6 +143,16 @@ public interface Replica extends AutoCloseable {
   StoreReader getStoreReader();
 
   /**
+   * Returns this replica as {@code type}, one of the interfaces through which other orgledger
+   * modules attach to it. A wrapper of a replica forwards this call.
+   *
+   * @throws ClassCastException if the replica does not implement {@code type}
+   */
+  default <T> T unwrap(Class<T> type) {
+    return type.cast(this);
+  }
+
+  /**
    * Stops being ready, and blocks until other replicas hold all keys or {@code timeout} has passed.
    * Requests are still forwarded, so a server can call this, then finish its own requests, and then
    * {@link #close} without refusing any. Do not call it from a callback.

@@ -3,7 +3,7 @@ package io.orgledger.server;
 import io.netty.handler.ssl.SslContext;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
-import io.orgledger.internal.embedded.EmbeddedReplica;
+import io.orgledger.internal.embedded.ReplicaCapacity;
 import io.orgledger.internal.tcp.ServerTls;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
@@ -76,8 +76,8 @@ public final class LedgerServer implements AutoCloseable {
    * @throws IllegalStateException if the address cannot be bound or the TLS files cannot be used
    */
   public static LedgerServer start(Replica replica, ServerSettings settings) {
-    var embedded = (EmbeddedReplica) replica;
-    return start(replica, settings, embedded.getMemoryBudget(), embedded::isOverloaded);
+    ReplicaCapacity capacity = replica.unwrap(ReplicaCapacity.class);
+    return start(replica, settings, capacity.getMemoryBudget(), capacity::isOverloaded);
   }
 
   static LedgerServer start(

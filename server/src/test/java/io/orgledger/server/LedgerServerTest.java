@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.Replica;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.server.webhook.WebhookSender;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -284,6 +286,21 @@ class LedgerServerTest {
             () -> new WebhookSender(URI.create("http://127.0.0.1:1/"), List.of("hunter2")))
         .hasMessageContaining("--webhook-secret")
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void servesAReplicaBehindAWrapper() {
+    var wrapper =
+        (Replica)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (proxy, method, arguments) -> method.invoke(cluster.getReplica(0), arguments));
+
+    try (LedgerServer server =
+        LedgerServer.start(wrapper, new ServerSettings(FREE_PORT, null, null, null, null, 1))) {
+      assertThat(new ApiClient(server).getJson("/v1/orgs/wrapped/usage").get("meters")).isEmpty();
+    }
   }
 
   private LedgerServer startServer(ServerSettings settings) {

@@ -37,7 +37,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of an application: encodes its calls, and orders start and close. */
-public final class EmbeddedReplica implements Replica {
+public final class EmbeddedReplica implements Replica, ReplicaCapacity {
   private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   /** The caller has already chosen a time for the handoffs. */
@@ -78,15 +78,12 @@ public final class EmbeddedReplica implements Replica {
     return Math.abs(skewMillis) > TimeSource.TOLERANCE_MILLIS ? skewMillis : 0;
   }
 
-  /** Returns the budget that a server in front of this replica shares, also before the start. */
+  @Override
   public MemoryBudget getMemoryBudget() {
     return memory;
   }
 
-  /**
-   * Returns whether requests for most keys would now wait too long, so that a server should refuse
-   * them before it parses them. One key's flood, cold keys or one slow peer do not cause this.
-   */
+  @Override
   public boolean isOverloaded() {
     RunningReplica replica = running;
     return replica != null

@@ -2,8 +2,6 @@ package io.orgledger.ledger.invoice;
 
 import com.google.protobuf.CodedOutputStream;
 import io.orgledger.api.Codec;
-import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -16,7 +14,6 @@ import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -94,7 +91,7 @@ public final class InvoiceDraft {
     for (InvoiceLine line : invoice.getLinesList()) {
       total = total.add(BigDecimal.valueOf(line.getAmount()));
     }
-    invoice.setTotal(toAmount("the total", total));
+    invoice.setTotal(Decimals.toAmount("the total", total));
     Rejections.checkLimit(
         "an invoice",
         invoice.clone().clearUnpricedMeters().build().getSerializedSize(),
@@ -132,15 +129,5 @@ public final class InvoiceDraft {
       }
     }
     return prices;
-  }
-
-  static long toAmount(String description, BigDecimal value) {
-    try {
-      return value.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
-    } catch (ArithmeticException e) {
-      throw new RejectedException(
-          ErrorCodes.LIMIT_EXCEEDED,
-          description + " is " + value.toPlainString() + ", which does not fit 64 bits");
-    }
   }
 }

@@ -70,7 +70,7 @@ final class InvoiceUsage {
         .setMeter(meter)
         .setQuantity(Decimals.formatDecimal(sum.quantity()))
         .setUnitPrice(Decimals.formatDecimal(price))
-        .setAmount(InvoiceDraft.toAmount("the amount of " + meter, sum.quantity().multiply(price)))
+        .setAmount(Decimals.toAmount("the amount of " + meter, sum.quantity().multiply(price)))
         .setFromMillis(sum.fromMillis())
         .setLatestMillis(sum.latestMillis());
   }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * entries are not deleted yet. A day entry counts only while it has a sum here.
  */
 final class DayIndex {
+  /** Billed day entries that each new day and each later invoice deletes. */
+  static final int DELETED_DAY_COUNT = 4;
+
   static final int QUARTER_HOURS_PER_DAY = 96;
 
   private final TreeMap<Integer, UsageSum> sumsByDay = new TreeMap<>();

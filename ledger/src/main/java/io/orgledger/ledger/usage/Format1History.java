@@ -91,7 +91,7 @@ final class Format1History {
 
   /** Adds usage to {@code split}, and marks the billable part as billed if {@code isPriced}. */
   void applyInvoice(UsageSplit split, boolean isPriced) {
-    deleteBilled(MeterHistory.DELETED_DAY_COUNT);
+    deleteBilled(DayIndex.DELETED_DAY_COUNT);
     if (isPriced) {
       removeBillable(split);
     } else {

@@ -25,9 +25,6 @@ import java.util.TreeMap;
 final class MeterHistory {
   private static final int QUARTER_HOURS_PER_BLOCK = 24;
 
-  /** Billed day entries that each new day and each later invoice deletes. */
-  static final int DELETED_DAY_COUNT = 4;
-
   private final Transaction transaction;
   private final String meter;
 
@@ -125,7 +122,7 @@ final class MeterHistory {
   }
 
   private boolean deleteBilledDays(DayIndex index) {
-    List<Integer> days = index.removeBilledDays(DELETED_DAY_COUNT);
+    List<Integer> days = index.removeBilledDays(DayIndex.DELETED_DAY_COUNT);
     days.forEach(day -> transaction.delete(EntryNames.ofUsageDay(day, meter)));
     return !days.isEmpty();
   }

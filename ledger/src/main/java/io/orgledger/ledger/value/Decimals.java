@@ -1,6 +1,9 @@
 package io.orgledger.ledger.value;
 
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.RejectedException;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 
 /**
  * Exact decimals. {@link BigDecimal} computes in a {@code long} up to 18 digits and switches to
@@ -53,5 +56,16 @@ public final class Decimals {
   private static InvalidInputException newDigitLimitError(String field, String text) {
     return new InvalidInputException(
         field, "have at most " + MAX_DIGITS + " digits on each side of the decimal point", text);
+  }
+
+  /** Rounds {@code value} to minor units, or rejects it if they do not fit 64 bits. */
+  public static long toAmount(String description, BigDecimal value) {
+    try {
+      return value.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
+    } catch (ArithmeticException e) {
+      throw new RejectedException(
+          ErrorCodes.LIMIT_EXCEEDED,
+          description + " is " + value.toPlainString() + ", which does not fit 64 bits");
+    }
   }
 }

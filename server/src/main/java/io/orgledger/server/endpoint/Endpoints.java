@@ -1,6 +1,7 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Replica;
+import io.orgledger.server.http.Access;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.metrics.MetricsPage;
@@ -31,7 +32,7 @@ public final class Endpoints {
     router.addRoute(
         "GET",
         "/metrics",
-        HttpRouter.Access.METRICS_TOKEN,
+        Access.METRICS_TOKEN,
         new MetricsPage(replica, router, memory, events.getResultCounts())::sendMetrics);
     return router;
   }

@@ -4,9 +4,9 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.Organizations;
+import io.orgledger.server.http.Access;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.HttpRouter.Access;
 import io.orgledger.server.json.OrganizationJson;
 
 /** The operations on an organization as a whole. */

@@ -2,9 +2,9 @@ package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Replica;
 import io.orgledger.json.JsonWriter;
+import io.orgledger.server.http.Access;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.HttpRouter.Access;
 import io.orgledger.server.json.ClusterJson;
 import io.orgledger.server.metrics.MetricsPage;
 import java.math.BigDecimal;

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.orgledger.internal.loop.WarningLog;
-import io.orgledger.server.http.HttpRouter.Access;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * behind values of megabytes. Thread-safe.
  */
 public final class BodyWorkers implements AutoCloseable {
-  /** The body, the parser's UTF-16 buffer, the parsed text and the encoded request. */
-  static final int PARSING_BYTES_PER_BODY_BYTE = 6;
 
   /**
    * Smaller bodies in the queue may hold the memory, so a wait without a timeout could deadlock.
@@ -43,7 +41,7 @@ public final class BodyWorkers implements AutoCloseable {
   /** Runs {@code handler} on a worker thread, or {@code refusal} if there is no memory for it. */
   void runHandler(int bodyBytes, Runnable handler, Runnable refusal) {
     SizeClass sizeClass = bodyBytes <= HttpMemory.MAX_MEDIUM_BYTES ? medium : large;
-    long parsingBytes = (long) bodyBytes * PARSING_BYTES_PER_BODY_BYTE;
+    long parsingBytes = (long) bodyBytes * HttpMemory.PARSING_BYTES_PER_BODY_BYTE;
     sizeClass
         .executor()
         .execute(

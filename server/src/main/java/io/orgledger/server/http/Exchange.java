@@ -19,7 +19,6 @@ import io.orgledger.json.JsonLimitException;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.HttpMemory.BufferReservation;
-import io.orgledger.server.http.HttpRouter.Access;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +65,7 @@ public final class Exchange {
   private Map<String, String> queryParameters = Map.of();
   private Duration timeout = DEFAULT_TIMEOUT;
   private @Nullable Route route;
+  private @Nullable Consumer<Exchange> handler;
   private @Nullable Reservation handlerMemory;
   private boolean buffering;
   private boolean streaming;
@@ -317,8 +317,9 @@ public final class Exchange {
   }
 
   /** Checks everything that precedes the body, and answers a public route at once. */
-  void acceptRoute(Route matchedRoute, @Nullable String query) {
+  void acceptRoute(Route matchedRoute, Consumer<Exchange> routeHandler, @Nullable String query) {
     route = matchedRoute;
+    handler = routeHandler;
     if (query != null) {
       queryParameters = QueryString.parseParameters(query, matchedRoute.getParameterNames());
       timeout =
@@ -328,7 +329,7 @@ public final class Exchange {
     }
     if (matchedRoute.access == Access.PUBLIC) {
       // Outside the budget: overload must not fail a probe, nor an anonymous body use the budget.
-      matchedRoute.handler.accept(this);
+      routeHandler.accept(this);
       return;
     }
     String encoding = getHeader(HttpHeaderNames.CONTENT_ENCODING);
@@ -361,7 +362,7 @@ public final class Exchange {
       if (!matchedRoute.isBodyAllowed() && hasArguments()) {
         throw new InvalidInputException("the body of this request must be empty or {}");
       }
-      matchedRoute.handler.accept(this);
+      Objects.requireNonNull(handler).accept(this);
     } catch (RuntimeException e) {
       sendError(e);
     }

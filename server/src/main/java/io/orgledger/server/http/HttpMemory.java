@@ -16,6 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * has an account of its own, so that a full one gets no smaller request refused.
  */
 public final class HttpMemory {
+  /** The body, the parser's UTF-16 buffer, the parsed text and the encoded request. */
+  static final int PARSING_BYTES_PER_BODY_BYTE = 6;
+
   /** One write with its headers. */
   private static final int MAX_SINGLE_BYTES = 8 << 10;
 
@@ -28,8 +31,7 @@ public final class HttpMemory {
   /**
    * What a body needs besides its buffer: its parsing, the request, and three copies in the log.
    */
-  private static final int PROCESSING_BYTES_PER_BODY_BYTE =
-      BodyWorkers.PARSING_BYTES_PER_BODY_BYTE + 4;
+  private static final int PROCESSING_BYTES_PER_BODY_BYTE = PARSING_BYTES_PER_BODY_BYTE + 4;
 
   /** The part of the work limit that clients can retain in large uploads and unread answers. */
   private static final double MAX_LARGE_BUFFER_FRACTION = 0.4;

@@ -18,15 +18,14 @@ import org.jspecify.annotations.Nullable;
  * costs one hash lookup. Immutable once the server listens.
  */
 public final class HttpRouter {
-  /** The credential that a route needs. */
-  public enum Access {
-    PUBLIC,
-    METRICS_TOKEN,
-    API_TOKEN,
-    ADMIN_TOKEN
-  }
+  /**
+   * {@code handler} runs once the body has arrived: on the event loop, or on a worker if it is
+   * large.
+   */
+  record Binding(Route route, Consumer<Exchange> handler) {}
 
-  private record Resource(String template, String[] segments, Map<String, Route> routesByMethod) {}
+  private record Resource(
+      String template, String[] segments, Map<String, Binding> bindingsByMethod) {}
 
   private final Map<String, Resource> literalResources = new HashMap<>();
   private final Map<String, Resource> templatedResources = new TreeMap<>();
@@ -39,11 +38,11 @@ public final class HttpRouter {
 
   /** Adds a route. Each {@code {name}} segment of {@code template} matches one identifier. */
   public Route addRoute(String method, String template, Access access, Consumer<Exchange> handler) {
-    Route route = new Route(access, handler);
+    Route route = new Route(access);
     (template.contains("{") ? templatedResources : literalResources)
         .computeIfAbsent(template, key -> new Resource(key, key.split("/", -1), new TreeMap<>()))
-        .routesByMethod()
-        .put(method, route);
+        .bindingsByMethod()
+        .put(method, new Binding(route, handler));
     return route;
   }
 
@@ -54,8 +53,9 @@ public final class HttpRouter {
     Map<String, Route> routes = new TreeMap<>();
     for (Resource resource : resources) {
       resource
-          .routesByMethod()
-          .forEach((method, route) -> routes.put(method + " " + resource.template(), route));
+          .bindingsByMethod()
+          .forEach(
+              (method, binding) -> routes.put(method + " " + resource.template(), binding.route()));
     }
     return routes;
   }
@@ -73,7 +73,7 @@ public final class HttpRouter {
   }
 
   /** Finds the route of {@code exchange} and sets its path parameters. */
-  Route findRoute(Exchange exchange, String method, String path) {
+  Binding findRoute(Exchange exchange, String method, String path) {
     Resource resource = literalResources.get(path);
     if (resource == null) {
       resource = matchTemplate(exchange, path.split("/", -1));
@@ -86,13 +86,13 @@ public final class HttpRouter {
               + InvalidInputException.quoteText(path)
               + "; see /openapi.json");
     }
-    Route route = resource.routesByMethod().get(method.equals("HEAD") ? "GET" : method);
-    if (route == null) {
-      Set<String> methods = new TreeSet<>(resource.routesByMethod().keySet());
+    Binding binding = resource.bindingsByMethod().get(method.equals("HEAD") ? "GET" : method);
+    if (binding == null) {
+      Set<String> methods = new TreeSet<>(resource.bindingsByMethod().keySet());
       exchange.putHeader("allow", String.join(", ", methods));
       throw new Problem(405, "method_not_allowed", resource.template() + " allows " + methods);
     }
-    return route;
+    return binding;
   }
 
   private @Nullable Resource matchTemplate(Exchange exchange, String[] segments) {

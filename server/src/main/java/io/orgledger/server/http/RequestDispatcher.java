@@ -44,10 +44,10 @@ public final class RequestDispatcher {
   /** Accepts or refuses a request whose headers have arrived. */
   void beginExchange(Exchange exchange, HttpRequest request) {
     try {
-      Route route =
+      HttpRouter.Binding binding =
           router.findRoute(exchange, request.method().name(), HttpUtils.parsePath(request.uri()));
-      accessControl.checkAccess(request, route.access);
-      exchange.acceptRoute(route, HttpUtils.parseQuery(request.uri()));
+      accessControl.checkAccess(request, binding.route().access);
+      exchange.acceptRoute(binding.route(), binding.handler(), HttpUtils.parseQuery(request.uri()));
     } catch (RuntimeException e) {
       exchange.sendError(e);
     }

@@ -1,11 +1,9 @@
 package io.orgledger.server.http;
 
-import io.orgledger.server.http.HttpRouter.Access;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
 /**
  * One operation and the input that it accepts. Other input is refused before the handler runs,
@@ -17,17 +15,13 @@ public final class Route {
 
   final Access access;
 
-  /** Runs once the body has arrived: on the event loop, or on a worker if the body is large. */
-  final Consumer<Exchange> handler;
-
   final LatencyHistogram latency = new LatencyHistogram();
 
   private final Set<String> parameterNames = new TreeSet<>(Set.of(TIMEOUT_PARAMETER));
   private boolean bodyAllowed;
 
-  Route(Access access, Consumer<Exchange> handler) {
+  Route(Access access) {
     this.access = access;
-    this.handler = handler;
   }
 
   /** Accepts the query parameters {@code names}. */
