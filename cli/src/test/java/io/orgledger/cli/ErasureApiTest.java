@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.SavedRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -88,7 +90,46 @@ class ErasureApiTest {
     assertThat(rejected.path("code").asText()).isEqualTo("erased");
     assertThat(List.of(applied, rejected).toString()).doesNotContain(MARKER);
     assertThat(deployment.postEvent("acme", "e", 1, eventTime)).isEqualTo("duplicate");
+    assertThat(deployment.postEvent("acme", "e", 2, eventTime))
+        .as("a wrong guess of the erased quantity")
+        .isEqualTo("duplicate");
+    assertThat(deployment.postEvent("acme", "e", 1, eventTime.plusSeconds(1)))
+        .isEqualTo("rejected");
+    assertThat(deployment.requestJson("POST", ORG + "/invoices", INVOICE.replace(MARKER, "guess")))
+        .isEqualTo(applied);
     assertThat(deployment.requestJson("GET", ORG + "/invoices", "").get("invoices")).isEmpty();
+  }
+
+  @Test
+  void exportsNoHashOfAnErasedRequest() throws Exception {
+    long erasureVersion = source.requestJson("DELETE", ORG, "").get("version").asLong();
+    Path backup = directory.resolve("hashes.jsonl");
+    TestDeployment.expectJson(0, source.runCommand("export", "--json", backup.toString()));
+
+    List<String> hashes = new ArrayList<>();
+    for (String line : Files.readAllLines(backup)) {
+      JsonNode part = ReplicaApi.MAPPER.readTree(line);
+      if (part.path("org").asText().equals("acme")) {
+        part.findParents("request").stream()
+            .filter(request -> request.get("version").asLong() < erasureVersion)
+            .forEach(request -> hashes.add(request.get("hash").asText()));
+      }
+    }
+    assertThat(hashes).hasSize(15).containsOnly(HexFormat.of().toHexDigits(SavedRequest.ANY_HASH));
+  }
+
+  @Test
+  void answersTheRetryOfAnEarlierErasureAsErasedAndKeepsLaterWrites() throws Exception {
+    long firstVersion = source.requestJson("DELETE", ORG, "first", "").get("version").asLong();
+    source.requestJson("DELETE", ORG, "second", "");
+    source.postEvent("acme", "later", 5, eventTime);
+
+    JsonNode retry = source.requestJson("DELETE", ORG, "first", "");
+
+    assertThat(retry.get("code").asText()).isEqualTo("erased");
+    assertThat(retry.get("version").asLong()).isEqualTo(firstVersion);
+    assertThat(source.requestJson("GET", ORG + "/usage", "").at("/meters/m/total").asInt())
+        .isEqualTo(5);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.orgledger.internal.page;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.proto.Request;
 
 /**
@@ -28,7 +29,7 @@ public record StoredRequest(
   /** One retry in 2^40 has the tag of the first submission, and is answered as its resend. */
   public static final int TAG_BYTES = 5;
 
-  public static final long MAX_TAG = (1L << TAG_BYTES * Byte.SIZE) - 1;
+  public static final long MAX_TAG = (1L << (TAG_BYTES * Byte.SIZE)) - 1;
 
   /** Part of the stored format; "removed" in ASCII. */
   private static final long REMOVED_RESULT_MASK = 0x72656d6f766564L;
@@ -83,9 +84,25 @@ public record StoredRequest(
         computeSubmissionTag(request));
   }
 
-  /** Returns this request without its result if its version is below {@code erasedVersion}. */
-  public StoredRequest hideErasedResult(long erasedVersion) {
-    return version >= erasedVersion ? this : withoutResult();
+  /**
+   * Returns this request without its result and its hash, which would confirm a guess of its
+   * content, if its version is below {@code erasedVersion}.
+   */
+  public StoredRequest hideErasedContent(long erasedVersion) {
+    if (version >= erasedVersion) {
+      return this;
+    }
+    long hash = requestHash == UNDECIDED_EXPIRY_HASH ? requestHash : SavedRequest.ANY_HASH;
+    return new StoredRequest(
+        idHigh,
+        idLow,
+        hash,
+        timestampMillis,
+        version,
+        ByteString.EMPTY,
+        rejected,
+        round,
+        submissionTag);
   }
 
   public boolean hasTimestamp() {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.requestid;
 
+import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.page.IdPageFilter;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.IdWindows;
@@ -25,7 +26,9 @@ public final class IdReader {
   private List<IdRun> runs = List.of();
   private RecentIdRuns recentRuns = RecentIdRuns.EMPTY;
 
-  /** The results of lower versions are erased, even if a buffer or page still has them. */
+  /**
+   * The results and hashes of lower versions are erased, even if a buffer or page still has them.
+   */
   private long erasedVersion;
 
   public IdReader(String key, PageStore pages, IdBuffer buffer) {
@@ -72,7 +75,16 @@ public final class IdReader {
       }
     }
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
-      StoredRequest stored = match.request().hideErasedResult(erasedVersion);
+      if (match.request().version() < erasedVersion
+          && request.getRequestHash() != SavedRequest.ANY_HASH) {
+        // The hash must not select among the id's records either.
+        return findRequest(
+            floorMillis,
+            request.toBuilder().setRequestHash(SavedRequest.ANY_HASH).build(),
+            nowMillis,
+            pins);
+      }
+      StoredRequest stored = match.request().hideErasedContent(erasedVersion);
       if (stored.requestHash() == StoredRequest.UNDECIDED_EXPIRY_HASH) {
         return new RequestLookup.Undecided();
       }
@@ -195,7 +207,7 @@ public final class IdReader {
 
   private List<StoredRequest> listRequests(IdRecords records) {
     return IntStream.range(0, records.getCount())
-        .mapToObj(index -> records.get(index).request().hideErasedResult(erasedVersion))
+        .mapToObj(index -> records.get(index).request().hideErasedContent(erasedVersion))
         .toList();
   }
 }

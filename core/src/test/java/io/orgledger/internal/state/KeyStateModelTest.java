@@ -141,7 +141,7 @@ class KeyStateModelTest {
     if (hasClears && random.nextInt(25) == 0) {
       mutations.add(Mutation.CLEAR);
       expectedEntries.clear();
-      expectedRequests.replaceAll(request -> request.hideErasedResult(Long.MAX_VALUE));
+      expectedRequests.replaceAll(request -> request.hideErasedContent(Long.MAX_VALUE));
     }
     for (int count = random.nextInt(random.nextInt(10) == 0 ? 60 : 4); count > 0; count--) {
       String name = selectName();
@@ -211,11 +211,12 @@ class KeyStateModelTest {
             .setIdHigh(stored.idHigh())
             .setIdLow(stored.idLow())
             .setRequestHash(stored.requestHash());
-    assertThat(fixture.findRequest(state, retry.build()))
-        .isEqualTo(
-            new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected()));
+    var duplicate =
+        new RequestLookup.Duplicate(stored.version(), stored.result(), stored.rejected());
+    assertThat(fixture.findRequest(state, retry.build())).isEqualTo(duplicate);
+    boolean isErased = stored.version() < state.getErasure().getVersion();
     assertThat(fixture.findRequest(state, retry.setRequestHash(~stored.requestHash()).build()))
-        .isEqualTo(new RequestLookup.Conflict(stored.version()));
+        .isEqualTo(isErased ? duplicate : new RequestLookup.Conflict(stored.version()));
   }
 
   private void checkWholeState() {

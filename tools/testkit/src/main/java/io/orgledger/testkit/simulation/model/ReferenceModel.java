@@ -63,7 +63,10 @@ public final class ReferenceModel {
     };
   }
 
-  /** Returns the checker of a write that reuses a saved request id with other contents. */
+  /**
+   * Returns the checker of a write that reuses a saved request id with other contents. After an
+   * erasure, contents are not compared.
+   */
   public Consumer<Response> startConflictingWrite(String key, Action action) {
     getHistory(key).addRefusal(action);
     return response ->
@@ -72,6 +75,9 @@ public final class ReferenceModel {
               case STATUS_REJECTED ->
                   response.getErrorCode().equals(ErrorCodes.ID_CONFLICT)
                       || response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW);
+              case STATUS_DUPLICATE ->
+                  response.getErrorCode().equals(ErrorCodes.ERASED)
+                      && response.getVersion() < getSavedErasureVersion(key);
               case STATUS_UNAVAILABLE, STATUS_UNKNOWN -> true;
               default -> false;
             },
