@@ -211,10 +211,10 @@ public final class ReplicaBuilder {
   }
 
   /**
-   * Sets the largest difference between the host's clock and the store's at which time advances a
-   * key. Above it, timers and outbox attempts wait, and a write that depends on the time is {@code
-   * unavailable}. So while one of the two clocks is right, no stored time has a larger error.
-   * Default: 15 minutes.
+   * Sets the largest difference between the host's clock and the store's at which the time is
+   * usable. Above it, timers and outbox attempts wait, and a write that depends on the time is
+   * {@code unavailable}. So while one of the two clocks is right, no stored time has a larger
+   * error. Default: 15 minutes.
    *
    * @throws IllegalArgumentException if {@code maxClockSkew} is below 5 seconds, the skew of clocks
    *     that agree
@@ -225,7 +225,7 @@ public final class ReplicaBuilder {
       throw new IllegalArgumentException(
           "maxClockSkew must be at least " + minSkew + ", got " + maxClockSkew);
     }
-    this.maxClockSkew = maxClockSkew;
+    this.maxClockSkew = Arguments.checkPositive("maxClockSkew", maxClockSkew);
     return this;
   }
 

@@ -21,8 +21,10 @@ public interface StateView {
   long getVersion();
 
   /**
-   * Returns the time at the start of this run: the wall clock, unless the store's contradicts it.
-   * It can move backward between runs. A {@link StoreReader} without a replica uses the wall clock.
+   * Returns the time at the start of this run: the wall clock, or the store's if that is over 5 s
+   * behind. Beyond {@link ReplicaBuilder#setMaxClockSkew}, a write that calls this is {@code
+   * unavailable}. It can move backward between runs. A {@link StoreReader} without a replica uses
+   * the wall clock.
    */
   Instant getTime();
 

@@ -71,7 +71,8 @@ public interface Transaction extends StateView {
   /**
    * Like {@link #setTimer}, for {@code delay} after {@link #getTime}. If the clock steps back to
    * before that time, the delay starts again, so a clock that was ahead does not postpone the
-   * timer.
+   * timer. While the holder's clock and the store's disagree, the delay is longer by their
+   * difference, so that it never ends early.
    */
   <I> void setTimerAfter(String id, Duration delay, Command<I, ?> command, I input);
 

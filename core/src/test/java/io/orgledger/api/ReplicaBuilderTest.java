@@ -45,6 +45,9 @@ class ReplicaBuilderTest {
   @Test
   void namesInvalidSetting() {
     assertRefused(() -> newBuilder().setStartTimeout(Duration.ofDays(40_000)), "100 years");
+    assertRefused(
+        () -> newBuilder().setMaxClockSkew(Duration.ofSeconds(4)),
+        "maxClockSkew must be at least PT5S");
     assertRefused(Replica.newBuilder()::build, "store must be set");
     assertRefused(newBuilder().setListenAddress("7000")::build, "must be HOST:PORT, got 7000");
     // Peers could not parse an IPv6 address without brackets.

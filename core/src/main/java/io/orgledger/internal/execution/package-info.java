@@ -12,9 +12,9 @@
  *   <li>What that code sees: {@code StateReader}, {@code StateTransaction}, and {@code
  *       ImportedState} for an import.
  *   <li>Timers and outbox entries. {@code ScheduledItems} adds namespaces to a {@code DueTable},
- *       which stores records with their {@code TimeIndex} and {@code OutboxQueues}, and {@code
- *       Payloads} their large values. {@code DueRecords}, {@code OutboxRecords} and {@code Delays}
- *       are pure functions of those records.
+ *       which stores records with their {@code TimeIndex}, {@code TimerQueues} and {@code
+ *       OutboxQueues}, and {@code Payloads} their large values. {@code DueRecords}, {@code
+ *       OutboxRecords} and {@code Delays} are pure functions of those records.
  *   <li>Entries. {@code EntryTable} adds namespaces to the {@code EntryOverlay} of one run, by the
  *       prefixes of {@code StoredNames}. The package {@code format1} classifies what format 1
  *       stored without a prefix.

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The time by which request ids expire. Besides the replica's wall clock and the store's, it uses
  * the object {@code clock}, which the replicas advance by their monotonic time. So no step of a
  * clock shortens a window, also for a process that starts after it. See
- * journal/bugs/fixed/time/clock-jump-expires-ids.md.
+ * journal/decisions/time/clocks.md.
  */
 public final class ClusterClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
