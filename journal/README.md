@@ -99,7 +99,7 @@ The journal records why the system is as it is: each problem, the options with t
 | --- | --- | --- |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
 | [id-collisions](decisions/state/id-collisions.md) | Reused request ids are found by checkpoints | Current |
-| [id-expiry](decisions/state/id-expiry.md) | Request ids expire by wall clocks, also on idle keys | Extended by [clock-jump-expires-ids](bugs/fixed/time/clock-jump-expires-ids.md) |
+| [id-expiry](decisions/state/id-expiry.md) | Request ids expire by wall clocks, also on idle keys | Extended by [clocks](decisions/time/clocks.md) |
 | [memory-budget](decisions/state/memory-budget.md) | One memory budget replaces separate limits | Current |
 | [paged-state](decisions/state/paged-state.md) | Head buffer, page size and cache | Current |
 | [request-id-index](decisions/state/request-id-index.md) | Filters and merges of the request-id index | Its age clock is superseded by [id-expiry](decisions/state/id-expiry.md) |
@@ -145,7 +145,7 @@ The journal records why the system is as it is: each problem, the options with t
 | Decision | Subject | Status |
 | --- | --- | --- |
 | [clock-steps](decisions/time/clock-steps.md) | Delays restart after a step of the clock | Current |
-| [clocks](decisions/time/clocks.md) | The time is an interval | Current |
+| [clocks](decisions/time/clocks.md) | The time is the interval between the host and the store; request ids expire by a third clock | Current |
 | [cron-daylight-saving](decisions/time/cron-daylight-saving.md) | Cron runs once for each period across daylight saving | Current |
 | [timer-backlog](decisions/time/timer-backlog.md) | The pace of jobs that are due on every key | Current |
 | [timers-and-outbox](decisions/time/timers-and-outbox.md) | Timers and the outbox are entries of the state | Current |

@@ -1,5 +1,7 @@
 # A disputed time ran jobs early, and reached invoices and webhooks
 
+Only the jump of both clocks is open. [The time as an interval](../../decisions/time/clocks.md) has replaced the disputes below, and settles the second row of the last table.
+
 The jump was a known issue, from the fault tester, a model. It stays open. The client tester, a model, found the last three symptoms.
 
 **Symptoms**, on real processes:
@@ -50,6 +52,6 @@ That includes a wall clock that is behind by less than a stop of all replicas. T
 The tests named there are expected failures. In the second row, a job that is due at T runs, so that one wrong clock does not stop the billing. Its time is right in both executions,
 but its invoice's `created_at` is a day early in the second. Holding the job would avoid that, so this part is a choice.
 
-This list once had a store that is behind by less than a stop. That proof was not sound, but [the attempted fix failed](store-behind-after-stop.md).
+This list once had a store that is behind by less than a stop. That proof was not sound, but [the attempted fix failed](../fixed/time/store-behind-after-stop.md).
 
 **Tests.** `StartupClockTest`, `ClockStepTest`, `ExecutionClockTest`, `ClusterClockTest`.

@@ -1,1 +1,85 @@
-# The time is an interval
+# The time is an interval, and request ids expire by a third clock
+
+This is the current design of clocks. It supersedes [the choice between two clocks](../../bugs/fixed/time/wrong-holder-clock.md) and its amendments, and
+takes over [the cluster's clock](../../bugs/fixed/time/clock-jump-expires-ids.md). [Delays after a step](clock-steps.md) still hold.
+
+## Problem
+
+A replica has two clocks: its host's, and the store's `Date` header. `ExecutionClock` chose one by four booleans, the object `clock` and a peer's confirmation.
+Each further bug added a rule, and two faults remained, because the same readings fit two histories:
+
+| Readings at a start | History 1 | History 2 | Result |
+| --- | --- | --- | --- |
+| The store is a day behind the host | The store is wrong | The host is wrong | [An invoice's `created_at` was a day early](../../bugs/fixed/time/store-behind-after-stop.md), and a new daily job billed a run from before its creation |
+| The store is a day ahead | The store is wrong | The host's clock stopped with the replicas | [A job's invoice could be a day early](../../bugs/fixed/time/wrong-clock-at-startup.md), and from a minute of skew all invoice writes were refused |
+
+Model testers showed both on real processes. The simulator could not: `RunningReplica` wired the peer and cluster clocks outside `EngineFactory`, and no fault moved the store's clock alone.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A further rule for a start after a stop | Built in 1d70f74e and undone: with the store 90 s behind, rolling deploys stopped all invoices |
+| Always the store's clock | Its jump runs the jobs of the whole fleet early. The mutant `time-of-the-store-is-trusted` fires a timer 111 s early in seed 39 |
+| The earlier clock, without a bound | A clock that is behind gives a new job past runs. The mutant `skew-has-no-bound` stores a time that is an hour early in seed 5 |
+| The cluster's clock | It cannot tell a jump of both clocks from a stop of all replicas, so jobs would be a day late after each stop |
+| A majority of the peers' clocks | On paper only. A sole or starting replica has no peers, so it needs another design beside it |
+| The interval between both clocks, with a bound | Chosen. It needs no guess |
+
+## Design
+
+`TimeSource` returns the host's time while the clocks are within 5 s, and otherwise the interval between them. If one clock is right, the interval contains the true time.
+
+| Use | Takes | Because |
+| --- | --- | --- |
+| A timer's due time, a command's time, a backoff | The start | Nothing runs early |
+| An outbox entry's age | The end, to stop sending; the start, to park | No resend leaves the receiver's window, and one clock parks nothing |
+| The start of a relative timer, and the restart of a delay | The end | The correction of a clock that was behind would shorten the delay |
+| An erasure's times, the urgency of an offer | The end | The erasure has happened by then; an early offer is harmless |
+| A request's timestamp | The nearest time of the interval | It is outside the window only if it is so at every time |
+| A rejection by a command that read the time | Both ends | If the run at the end does not reject, the answer is `unavailable` |
+| The `webhook-timestamp` | The two clocks in turn | The receiver accepts every second attempt |
+
+Above `--max-clock-skew`, timers and outbox attempts wait, and a write is `unavailable` if it reads the time, erases a key, or has a timestamp outside the window. Events and transactions go on.
+The default is 15 minutes, beyond which S3 and MinIO refuse the host's requests anyway.
+
+Three facts still need state. The store's last date advances with the monotonic clock during an outage. After a gap of 10 s between readings the time is unbounded until a new date, for at most 10 s, since
+a pause looks like a jump of both local clocks. For a minute after a jump, a timestamp that was in the window before it gets `unavailable`.
+
+### Keys move to precise clocks
+
+Each ack says whether its sender is healthy and within 2.5 s of the store. A replica that has been over 5 s off for 5 s seals its log if at least half of its answering peers say so, and rejoins when
+its skew is within 2.5 s or those peers are gone. The 5 s exceed the 3 s in which an idle peer sees a step of the store's clock.
+
+One precise peer, as in the trials of [the health check](../membership/health.md), was rejected on paper: if the store and one host had the same error, that host would get the keys of all its neighbors.
+The bit is set only at feature level 3, so during a rolling upgrade a skewed replica keeps its keys.
+
+### The cluster's clock
+
+Dropping a request id is irreversible, and must survive a jump of both clocks, so expiry has a third clock: the object `clock`. Each replica reads it once a minute. One that finds it unchanged adds its
+monotonic time, at most 3 minutes and never past the store's clock. The object follows a step of the store's clock only once that has lasted for a whole window, 24 hours or 35 days. Ids are stamped with the latest of the
+three clocks and expire by the earliest. Nothing else reads that object now, and its field `agreed_millis` is reserved. A replica of 0.2.0 then gets no confirmation from a peer, which matters only while its own clocks disagree.
+
+## What each part gains
+
+| Part | Without it |
+| --- | --- |
+| The start of the interval | `timers-use-the-later-clock` fires a timer 5.2 s early in seed 21 |
+| The bound | The error of a stored time is that of the wrong clock |
+| The move of keys | A host that is a day off stops the jobs and invoices of its keys. With it, a timer that is due 10 s after the jump fires within a second of its time |
+| The wiring in `EngineFactory`, two faults and `ClockAudit` | No seed had a wrong store clock or a skew between 5 s and an hour, except by a sum of jumps. Seeds 1 to 1,000 pass |
+
+## Cost
+
+- A sole replica, or a fleet beside a wrong store, used to continue correctly after a step of one clock of any size. Now its jobs are late and its stored times early by a clock's lag, and beyond the bound it refuses.
+  In return, no history gives a larger error, and a store that is 1 to 15 minutes ahead at a start no longer stops invoices.
+- Near 5 s of skew, the jitter of the date moves the time between the two clocks. A hysteresis would be one more state; nothing depends on a monotonic time.
+- If both clocks are wrong by the same amount, [timers follow them](../../bugs/open/brief-clock-jump-runs-jobs.md).
+
+## Wrong guesses
+
+- **Every use takes the start.** Delays did too in the first draft. A host that stepped back 10 minutes would then restart a delay, and its correction fire the timer early.
+- **Checking both ends of the interval suffices for a timestamp.** A seed of another branch rejected a current event for good, and was not replayed. With the host 50 days behind and the store 50 days ahead, that is what the check at both ends does.
+- **The store's last date could serve as the start during an outage**, with no extrapolation. On paper, correct clocks would then store times that are minutes early.
+
+**Tests.** `TimeSourceTest`, `ClockStepTest`, `ClockStepScenarioTest`, `StartupClockTest`, `ClusterClockTest`, and the mutants `clocks/`.

@@ -1,5 +1,7 @@
 # A clock jump expired request ids
 
+The current design is in [the decision on clocks](../../../decisions/time/clocks.md).
+
 Found by the fault tester, a model.
 
 **Symptom.** The wall clocks of holder and store jumped 40 days ahead for 5 s. A retry under a 14 s old `Idempotency-Key` then debited twice.

@@ -1,6 +1,6 @@
 # An edit kept the old price while the store's clock was ahead
 
-Found by a tester, a model. It was a regression of [the choice of a clock at the start](../../open/wrong-clock-at-startup.md).
+Found by a tester, a model. It was a regression of [the choice of a clock at the start](wrong-clock-at-startup.md).
 
 **Symptom.** A replica restarted with the store 10 minutes ahead. A price that was edited 8 minutes before a run was billed unchanged, and a new job skipped that run.
 

@@ -1,5 +1,7 @@
 # One holder's wrong clock had final effects
 
+This fix is superseded by [the time as an interval](../../../decisions/time/clocks.md).
+
 A documented limit; shown by the billing tester, a model.
 
 **Symptom.** A holder whose clock was hours off billed a job early, rejected a current event for good, parked a webhook at once, or created a job without its first run.

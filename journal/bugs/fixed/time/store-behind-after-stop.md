@@ -1,6 +1,6 @@
 # After a stop, commands got the time of a store that was behind
 
-**Open.** Found by the clock tester, a model.
+Found by the clock tester, a model. Fixed by [the time as an interval](../../../decisions/time/clocks.md): beyond the maximum skew, the invoice is refused.
 
 **Symptom.** All replicas were stopped for three days. One started while the store's clock was a day behind, and saved an invoice whose `created_at` was a day early.
 
@@ -8,7 +8,7 @@
 The journal called that unavoidable, since the fault case W16 must accept a job at a replica whose wall clock is ahead. But W16 has no stop: there, the store's time equals the cluster's.
 
 **Failed attempt (1d70f74e, undone).** At its first reading of the object `clock`, a replica compares the store's time with the object's last update. If they are over 5 minutes apart, a store that is over a minute behind
-the wall clock makes the time [disputed](brief-clock-jump-runs-jobs.md). A writer whose clocks disagree does not record the store's time, so a restart does not end the dispute,
+the wall clock makes the time [disputed](../../open/brief-clock-jump-runs-jobs.md). A writer whose clocks disagree does not record the store's time, so a restart does not end the dispute,
 until the cluster's clock follows the store's after one to two days.
 
 On real processes, that invoice got 503, and the right `created_at` after the correction. But a tester, a model, kept the store 90 s behind and ran rolling deploys without any stop.
@@ -23,4 +23,4 @@ The tester's idea was not tried: store the writer's reading of the store's clock
 - So they do if 1 is a restart, and 2 follows a stop of 10 minutes. A refusal would be right in both, and takes only the removal of the comparison above. It was rejected:
   every restart of a host whose clock is a minute fast would stop its invoices, to cover a store whose clock stood still for just as long as the replicas.
 
-**Test.** `ExecutionClockTest.ignoresStoreThatIsBehindByLessThanTheStop` is an expected failure.
+**Test.** `StartupClockTest.refusesInvoiceUntilTheClockOfTheStoreIsCorrected`.

@@ -1,5 +1,7 @@
 # A starting replica trusted the wrong clock
 
+[The time as an interval](../../../decisions/time/clocks.md) has replaced the fix below, and bounds the error that it left.
+
 Found by the clock tester, a model.
 
 **Symptom.** A replica that started while the store was 10 minutes ahead billed early. After a stop of all replicas, one whose wall clock or store was days behind gave a new job runs from before its creation.
@@ -14,4 +16,4 @@ A store that is behind by less than the length of the stop is [still trusted](st
 
 **Tests.** `ExecutionClockTest`: `limitsTimersWhileStoreIsAheadSinceTheStart`, `ignoresClockThatIsBehindAfterStopOfThreeDays`. `ClockStepScenarioTest.firesNoTimerEarlyAtReplicaThatStartsWhileStoreIsAhead`.
 
-Commands [no longer get](brief-clock-jump-runs-jobs.md) the store's time while it is over a minute ahead and either clock may be right.
+Commands [no longer get](../../open/brief-clock-jump-runs-jobs.md) the store's time while it is over a minute ahead and either clock may be right.
