@@ -29,3 +29,5 @@ Only a lost answer can outlast the set, and the result is then `duplicate`, whic
 
 A request grows by 9 bytes. [The measurements](saved-rejections.md#cost) show no change of throughput. The same 6,000 events
 are now all `saved`, and their retry is all `duplicate`.
+
+**Superseded.** The set in memory is deleted. A tag of the submission id is now in the [id record](complete-id-records.md).

@@ -21,3 +21,5 @@ no longer be replaced in place. The writes that an earlier import has replaced a
 
 **Test.** `DeletedHeadImportTest`, with open and sealed logs, with and without the commit stream. `recoversAllWritesInNewLocation` checks the manual, and
 also passes on the earlier code.
+
+**Later.** The [creation marker](../../../decisions/ownership/creation-marker.md) replaces this search in every bucket whose keys all have one. In the others, an import now uses `ListingSearch` and refuses a key if it skips a log.

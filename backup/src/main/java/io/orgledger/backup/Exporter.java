@@ -15,8 +15,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,6 +46,7 @@ public final class Exporter {
   private final Semaphore queueBytes =
       new Semaphore(
           (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR));
+  private final Set<String> unreadableOrgs = new HashSet<>();
   private long startedScanCount;
   private boolean isResumed;
   private long lossyRestoreMillis;
@@ -188,7 +191,10 @@ public final class Exporter {
 
   private void reportMissingHeads(ExportOutput output, Totals totals) throws IOException {
     for (String org : reader.listKeysWithoutHead().join()) {
-      String problem = "its head is absent, but a log lists it";
+      if (unreadableOrgs.contains(org)) {
+        continue;
+      }
+      String problem = "its head is absent";
       reportFailure(
           org, new OrgledgerException(OrgledgerException.Reason.CORRUPT, problem, null), output);
       totals.addCount(Count.UNREADABLE_ORGS, 1);
@@ -208,6 +214,7 @@ public final class Exporter {
           timeouts.recordSuccess(scan.position());
           totals.addTotals(spool.writeLines(output));
         } else {
+          unreadableOrgs.add(scan.org());
           boolean isTimeout = reportFailure(scan.org(), scan.failure(), output);
           if (isTimeout && !isResumed && timeouts.recordReadTimeout(scan.position())) {
             throw createOutageError(

@@ -95,7 +95,7 @@ final class ReplicaApi {
     }
   }
 
-  /** Returns the organizations that the fleet listings omit, because their heads are deleted. */
+  /** Returns the organizations whose heads are deleted. */
   List<String> listLostHeads(PrintWriter err) throws IOException, InterruptedException {
     try {
       JsonNode answer =
@@ -116,9 +116,7 @@ final class ReplicaApi {
       throws IOException, InterruptedException {
     List<String> orgs =
         listLostHeads(err).stream().filter(org -> !excludedOrgs.contains(org)).toList();
-    orgs.forEach(
-        org ->
-            err.println(TextOutput.escapeText(org) + ": its head is absent, but a log lists it"));
+    orgs.forEach(org -> err.println(TextOutput.escapeText(org) + ": its head is absent"));
     return orgs.size();
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.net.URI;
@@ -71,7 +70,7 @@ class DeletedHeadExportTest {
 
     CommandResult result = deployment.runCommand(arguments.split(" "));
 
-    assertThat(result.err()).contains("acme: ", "absent, but a log lists").doesNotContain("other");
+    assertThat(result.err()).contains("acme: ", "head", "absent").doesNotContain("other");
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(deployment.requestJson("GET", "/v1/orgs/other", "").get("paused").asBoolean())
         .isEqualTo(!arguments.startsWith("resume"));
@@ -87,7 +86,6 @@ class DeletedHeadExportTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the listing of organizations")
   void httpListingNamesOrganization() throws Exception {
     deployment.sendRequest("POST", "/v1/orgs/other/pause", "");
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import io.orgledger.api.Cluster;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.internal.store.ObjectNames;
 import java.net.URI;
@@ -35,8 +36,17 @@ class DeletedHeadImportTest extends RestoreFixture {
   private final Instant timestamp = Instant.now();
 
   @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-  void keepsWritesThatALogHas(boolean usesStream, boolean isSealed) throws Exception {
+  @CsvSource({
+    "false,false,2",
+    "false,true,2",
+    "true,false,2",
+    "true,true,2",
+    "true,false,3",
+    "true,true,3"
+  })
+  void keepsWritesThatALogHas(boolean usesStream, boolean isSealed, int featureLevel)
+      throws Exception {
+    Cluster.initialize(source.getLocation(), featureLevel);
     source.startReplica();
     writeAroundExport();
     int laterEventCount = LATER_EVENT_COUNT;
@@ -53,7 +63,11 @@ class DeletedHeadImportTest extends RestoreFixture {
     CommandResult result = source.runCommand("import", "--json", backup.toString());
 
     assertThat(expectJson(1, result).path("unreadable_orgs").asInt()).isEqualTo(1);
-    assertThat(result.err()).contains("absent, but a log lists its key");
+    assertThat(result.err())
+        .contains(
+            featureLevel == 2
+                ? "absent, but a log lists its key"
+                : "absent, but its key was created");
     assertThat(readObjects()).doesNotContainKey(HEAD_NAME);
     GoldenFleetTest.putObjects(source, Map.of(HEAD_NAME, head));
     assertThat(getTotal(source, "acme")).isEqualTo(1 + laterEventCount);
@@ -61,6 +75,7 @@ class DeletedHeadImportTest extends RestoreFixture {
 
   @Test
   void refusesAbsentKeyWhileALogIsDamaged() throws Exception {
+    Cluster.initialize(source.getLocation(), /* featureLevel= */ 2);
     source.startReplica();
     writeAroundExport();
     source.stopReplica();
@@ -78,6 +93,7 @@ class DeletedHeadImportTest extends RestoreFixture {
 
   @Test
   void namesTheLogThatTheStoreDoesNotServe() throws Exception {
+    Cluster.initialize(source.getLocation(), /* featureLevel= */ 2);
     source.startReplica();
     source.postEvent("other", "e", 1, timestamp);
     source.stopReplica();
@@ -96,6 +112,7 @@ class DeletedHeadImportTest extends RestoreFixture {
   /** A joining replica stores its member object before its first root. */
   @Test
   void importsBesideMemberWithoutRoot() throws Exception {
+    Cluster.initialize(source.getLocation(), /* featureLevel= */ 2);
     source.startReplica();
     source.postEvent("other", "e", 1, timestamp);
     source.stopReplica();

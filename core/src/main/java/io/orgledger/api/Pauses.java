@@ -1,7 +1,9 @@
 package io.orgledger.api;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -82,15 +84,22 @@ public final class Pauses {
       StoreReader reader,
       Consumer<List<String>> consumer,
       BiConsumer<String, OrgledgerException> onUnreadable) {
+    Set<String> unreadableKeys = new HashSet<>();
+    BiConsumer<String, OrgledgerException> reportOnce =
+        (key, failure) -> {
+          if (unreadableKeys.add(key)) {
+            onUnreadable.accept(key, failure);
+          }
+        };
     String cursor = null;
     do {
       KeyPage page = reader.listKeys(cursor, PAGE_SIZE).join();
-      consumer.accept(selectPaused(reader, page.keys(), onUnreadable));
+      consumer.accept(selectPaused(reader, page.keys(), reportOnce));
       cursor = page.nextCursor();
     } while (cursor != null);
     for (String key : reader.listKeysWithoutHead().join()) {
-      String problem = "cannot read key " + key + ": its head is absent, but a log lists it";
-      onUnreadable.accept(
+      String problem = "cannot read key " + key + ": its head is absent";
+      reportOnce.accept(
           key, new OrgledgerException(OrgledgerException.Reason.CORRUPT, problem, null));
     }
   }

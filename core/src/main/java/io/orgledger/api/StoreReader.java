@@ -43,15 +43,17 @@ public interface StoreReader extends AutoCloseable {
 
   /**
    * Lists up to {@code limit} keys, from {@code cursor} or, if that is null, from the start. A full
-   * listing has every key that existed when it began, once. It can include keys at version 0.
+   * listing has every key that existed when it began, once. It can include keys at version 0, and
+   * keys whose head was deleted, which fail when they are read.
    *
    * @throws IllegalArgumentException if {@code cursor} is malformed or {@code limit} is below 1
    */
   CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit);
 
   /**
-   * Lists the keys that a log has although their heads have been deleted. {@link #listKeys} omits
-   * them, so a backup must report them as damaged. Reads the index of every log.
+   * Lists the keys whose heads have been deleted. Until all keys from below feature level 3 have
+   * creation markers, {@link #listKeys} can omit some of them, and this reads the index of every
+   * log.
    */
   CompletableFuture<List<String>> listKeysWithoutHead();
 

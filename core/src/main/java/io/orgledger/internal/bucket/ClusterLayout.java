@@ -71,7 +71,10 @@ final class ClusterLayout {
     return shards
         .get(0)
         .swapRecord(
-            newRecord(random.nextLong(), 0).setFeatureLevel(initialLevel.getNumber()).build(),
+            newRecord(random.nextLong(), 0)
+                .setFeatureLevel(initialLevel.getNumber())
+                .setKeysMarked(initialLevel.isAtLeast(FeatureLevel.LEVEL_3))
+                .build(),
             null);
   }
 

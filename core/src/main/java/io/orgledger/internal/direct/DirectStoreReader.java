@@ -70,22 +70,34 @@ public final class DirectStoreReader implements StoreReader {
         operation ->
             operation.runCancellable(
                 () ->
-                    MissingHeadSearch.loadCheckedKey(
-                        operation, key, stored -> reader.accept(operation, stored))));
+                    UnmarkedKeyCheck.loadCheckedKey(
+                        operation,
+                        key,
+                        /* requiresAllLogs= */ false,
+                        stored -> reader.accept(operation, stored))));
   }
 
   @Override
   public CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
-    KeyPageReader listing = new KeyPageReader(cursor, limit);
+    if (limit < 1) {
+      throw new IllegalArgumentException("limit must be positive, got " + limit);
+    }
+    KeyListing listing = new KeyListing(cursor);
     return workers.submit(
-        "list keys", operation -> operation.runCancellable(() -> listing.start(operation)));
+        "list keys",
+        operation ->
+            operation.runCancellable(
+                () ->
+                    listing.readPage(
+                        operation, limit, page -> operation.complete(page.toKeyPage()))));
   }
 
   @Override
   public CompletableFuture<List<String>> listKeysWithoutHead() {
     return workers.submit(
-        "compare the logs with the heads",
-        operation -> operation.runCancellable(new MissingHeadSearch(operation)::start));
+        "search for deleted heads",
+        operation ->
+            operation.runCancellable(new MissingHeadSearch(operation, operation::complete)::start));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.orgledger.api.Limits;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.execution.ImportedState;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.head.CreationMarkers;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredKeyLoader.Loaded;
@@ -36,9 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Imports one key: its pages first, then its head with a conditional put, which makes the import
- * atomic. It creates a key that has no head and that no log lists, or replaces a {@linkplain
- * VacantState vacant} key whose round has ended. The key is read beforehand, so that a repeated
- * import writes nothing.
+ * atomic. It creates a key that has never had a head, or replaces a {@linkplain VacantState vacant}
+ * key whose round has ended. The key is read beforehand, so that a repeated import writes nothing.
  */
 final class KeyImport {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
@@ -160,14 +160,14 @@ final class KeyImport {
 
   private void loadKey() {
     operation.reportProgress();
-    StoredKey.load(operation, key, this::inspectKey);
+    // A new head would hide the writes that a log has for a head that was deleted from outside.
+    UnmarkedKeyCheck.loadCheckedKey(operation, key, /* requiresAllLogs= */ true, this::inspectKey);
   }
 
   private void inspectKey(StoredKey stored) {
     Loaded loaded = stored.loaded;
     if (loaded == null) {
-      operation.readKey = null;
-      operation.session.absentKeys.checkKey(key, operation::reportProgress, this::handleAbsentHead);
+      createKey(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
       return;
     }
     stored.read(
@@ -176,33 +176,11 @@ final class KeyImport {
           if (rejections.isEmpty()) {
             compareImport(stored);
           } else if (includesContent(rejections.get())) {
-            operation.complete(ImportStatus.ALREADY_IMPORTED);
+            completeUnchanged(/* hasContent= */ true);
           } else if (loaded.endedRound() != null) {
             createKey(loaded.endedRound(), stored.state.getVersion(), rejections.get());
           } else {
             waitForRoundEnd(Objects.requireNonNull(loaded.root()));
-          }
-        });
-  }
-
-  /** A new head would hide the writes that a log has for a head that was deleted from outside. */
-  private void handleAbsentHead(@Nullable String problem) {
-    if (!operation.isActive()) {
-      return;
-    }
-    if (problem == null) {
-      createKey(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
-      return;
-    }
-    // A replica may have created the key since the read of its head.
-    StoredKey.load(
-        operation,
-        key,
-        stored -> {
-          if (stored.loaded == null) {
-            operation.failAsCorrupt(problem);
-          } else {
-            inspectKey(stored);
           }
         });
   }
@@ -329,11 +307,21 @@ final class KeyImport {
             snapshot,
             head -> {
               if (head != null) {
-                operation.complete(ImportStatus.CREATED);
+                completeCreation();
               } else {
                 restartImport();
               }
             });
+  }
+
+  private void completeCreation() {
+    Runnable complete = () -> operation.complete(ImportStatus.CREATED);
+    if (CreationMarkers.isEnabled(operation.session.client)) {
+      operation.startWriting(ObjectNames.getCreationMarkerName(key));
+      CreationMarkers.putMarker(operation.session.client, key, /* hedgeDelayNanos= */ 0, complete);
+    } else {
+      complete.run();
+    }
   }
 
   private void compareImport(StoredKey stored) {
@@ -377,6 +365,15 @@ final class KeyImport {
   }
 
   private void completeUnchanged(boolean hasContent) {
-    operation.complete(hasContent ? ImportStatus.ALREADY_IMPORTED : ImportStatus.CONFLICT);
+    Runnable complete =
+        () ->
+            operation.complete(hasContent ? ImportStatus.ALREADY_IMPORTED : ImportStatus.CONFLICT);
+    if (hasContent && CreationMarkers.isEnabled(operation.session.client)) {
+      // An earlier import may have been interrupted between the head and the marker.
+      operation.startWriting(ObjectNames.getCreationMarkerName(key));
+      CreationMarkers.ensureMarker(operation.session.client, key, complete);
+    } else {
+      complete.run();
+    }
   }
 }

@@ -16,11 +16,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys that a log lists although they have no head. A head is stored before its key's
- * first record and is never deleted, so each of them is damage.
+ * Finds the keys that have a creation marker but no head. While older keys may lack their markers,
+ * it also finds those that a log lists. A head precedes both, so each of them is damage.
  */
 final class MissingHeadSearch {
   private static final int READ_CONCURRENCY = 32;
@@ -28,87 +27,50 @@ final class MissingHeadSearch {
   /** The read of an attached log takes several round trips, during which all logs gain keys. */
   private static final int LOG_CONCURRENCY = 8;
 
-  private final StoreOperation<List<String>> operation;
+  private final StoreOperation<?> operation;
+  private final Consumer<List<String>> callback;
   private final StoreClient store;
   private final LongStream.Builder listedHashes = LongStream.builder();
 
-  /** The keys of the logs whose heads have been neither listed nor read. */
+  /** The keys of markers and logs whose heads have been neither listed nor read. */
   private final Set<String> missingKeys = new TreeSet<>();
 
   private int logReaderCount = LOG_CONCURRENCY;
   private int readerCount = READ_CONCURRENCY;
   private long[] sortedHeadHashes = {};
 
-  MissingHeadSearch(StoreOperation<List<String>> operation) {
+  MissingHeadSearch(StoreOperation<?> operation, Consumer<List<String>> callback) {
     this.operation = operation;
+    this.callback = callback;
     store = operation.session.client.createScopedClient(operation::isActive);
   }
 
-  /** Like {@link StoredKey#load}, but fails if {@code key} has no head and a log lists it. */
-  static void loadCheckedKey(
-      StoreOperation<?> operation, String key, Consumer<StoredKey> onLoaded) {
-    // The key may have been created since the first read of its head.
-    Consumer<StoredKey> onReloaded =
-        stored -> {
-          if (stored.loaded == null) {
-            operation.failAsCorrupt(ListingSearch.describeMissingHead(key));
-          } else {
-            onLoaded.accept(stored);
-          }
-        };
-    StoredKey.load(
-        operation,
-        key,
-        stored -> {
-          if (stored.loaded == null) {
-            searchLogs(
-                operation,
-                key,
-                () -> StoredKey.load(operation, key, onReloaded),
-                () -> onLoaded.accept(stored));
-          } else {
-            onLoaded.accept(stored);
-          }
-        });
-  }
-
-  private static void searchLogs(
-      StoreOperation<?> operation, String key, Runnable onListed, Runnable onUnlisted) {
-    var search =
-        new ListingSearch(
-            operation.scheduler,
-            operation.session.logs,
-            operation.timeout.toNanos() / 2,
-            operation::reportProgress);
-    Consumer<Boolean> onSearched =
-        isListed -> {
-          if (operation.isActive()) {
-            operation.reportProgress();
-            (isListed ? onListed : onUnlisted).run();
-          }
-        };
-    ListingSearch.listLogIds(
-        operation.session.client, logIds -> search.searchLogs(logIds, key, onSearched));
-  }
-
   void start() {
-    listHeads(null);
+    operation.session.markerCoverage.readCoverage(
+        isComplete -> listKeys(new KeyListing(null), !isComplete));
   }
 
-  private void listHeads(@Nullable String token) {
-    store.listPage(
-        ObjectNames.HEAD_PREFIX,
-        token,
+  private void listKeys(KeyListing listing, boolean searchesLogs) {
+    listing.readPage(
+        operation,
+        KeyListing.STORE_PAGE_SIZE,
         page -> {
-          operation.reportProgress();
-          page.names().forEach(name -> listedHashes.add(Text.computeHash(name)));
-          if (page.continuationToken() != null) {
-            listHeads(page.continuationToken());
-            return;
+          for (KeyListing.Entry entry : page.entries()) {
+            if (!entry.hasHead()) {
+              missingKeys.add(entry.key());
+            } else if (searchesLogs) {
+              listedHashes.add(Text.computeHash(entry.key()));
+            }
           }
-          // A replica runs this search on its protocol thread.
-          operation.scheduler.computeAsync(
-              () -> listedHashes.build().sorted().toArray(), this::listLogs);
+          if (page.nextCursor() != null) {
+            listKeys(listing, searchesLogs);
+          } else if (searchesLogs) {
+            // A replica runs this search on its protocol thread.
+            operation.scheduler.computeAsync(
+                () -> listedHashes.build().sorted().toArray(), this::listLogs);
+          } else {
+            checkMissingKeys();
+          }
         });
   }
 
@@ -126,14 +88,9 @@ final class MissingHeadSearch {
 
   private void checkLogs(Iterator<Long> logIds) {
     if (!logIds.hasNext()) {
-      if (--logReaderCount > 0) {
-        return;
-      }
-
       // Reading heads between the logs would give each later log more new keys.
-      Iterator<String> keys = List.copyOf(missingKeys).iterator();
-      for (int index = 0; index < READ_CONCURRENCY; index++) {
-        checkHeads(keys);
+      if (--logReaderCount == 0) {
+        checkMissingKeys();
       }
       return;
     }
@@ -164,12 +121,15 @@ final class MissingHeadSearch {
   private List<String> listUnseenKeys(LogImage image) {
     return image.getListings(image.getKeys()).stream()
         .map(LogImage.KeyListing::key)
-        .filter(
-            key ->
-                Arrays.binarySearch(
-                        sortedHeadHashes, Text.computeHash(ObjectNames.getHeadName(key)))
-                    < 0)
+        .filter(key -> Arrays.binarySearch(sortedHeadHashes, Text.computeHash(key)) < 0)
         .toList();
+  }
+
+  private void checkMissingKeys() {
+    Iterator<String> keys = List.copyOf(missingKeys).iterator();
+    for (int index = 0; index < READ_CONCURRENCY; index++) {
+      checkHeads(keys);
+    }
   }
 
   /** Each of {@code keys} may have been created since the listing. */
@@ -177,7 +137,7 @@ final class MissingHeadSearch {
     operation.reportProgress();
     if (!keys.hasNext()) {
       if (--readerCount == 0) {
-        operation.complete(List.copyOf(missingKeys));
+        callback.accept(List.copyOf(missingKeys));
       }
       return;
     }

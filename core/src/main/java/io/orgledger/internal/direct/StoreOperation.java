@@ -245,10 +245,7 @@ final class StoreOperation<T> {
     session.retired = true;
     long timeoutMillis = timeout.toMillis();
     failAsTimeout(
-        "the store gave no usable answer for "
-            + timeoutMillis
-            + " ms"
-            + session.absentKeys.describePendingReads(),
+        "the store gave no usable answer for " + timeoutMillis + " ms",
         probeSucceeded || (writeProbe != null && writeProbe.hasSucceeded()));
   }
 

@@ -2,6 +2,7 @@ package io.orgledger.internal.direct;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.MarkerCoverage;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.page.StateSettings;
@@ -29,7 +30,7 @@ final class StoreSession {
   final StateStore states;
   final LogReaderCache logs;
   final StoredKeyLoader loader;
-  final AbsentKeyCheck absentKeys;
+  final MarkerCoverage markerCoverage;
   final ChallengeIssuer challenges;
   final Comparator<String> listingOrder;
 
@@ -54,7 +55,7 @@ final class StoreSession {
     states = pagedStates;
     logs = new LogReaderCache(client, Runtime.getRuntime().maxMemory() / LOG_CACHE_HEAP_DIVISOR);
     loader = new StoredKeyLoader(client, states, logs);
-    absentKeys = new AbsentKeyCheck(client, logs);
+    markerCoverage = new MarkerCoverage(client);
   }
 
   boolean isStopped() {

@@ -185,6 +185,8 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
                   engine::getView);
           pausedImports.pollMarkers(markers);
           new DueImportMonitor(markers).pollMarkers();
+          new MarkerBackfillRunner(markers, new StoreWorkers(List.of(storeWorker), () -> {}))
+              .waitForFeatureLevel();
           if (!adapters.hasImportMarkers()) {
             new UnmarkedImportScan(markers).continueScan();
           }

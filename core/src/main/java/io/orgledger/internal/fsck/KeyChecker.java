@@ -16,6 +16,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -82,13 +83,30 @@ final class KeyChecker {
                 }));
   }
 
+  /** Lists the heads last, since each precedes its creation marker. */
   private void listPartition(String digits, BiConsumer<List<String>, List<String>> callback) {
     run.listObjects(
         ObjectNames.PAGE_PREFIX + digits,
         pageNames ->
             run.listObjects(
-                ObjectNames.HEAD_PREFIX + digits,
-                headNames -> callback.accept(headNames, pageNames)));
+                ObjectNames.CREATION_MARKER_PREFIX + digits,
+                markerNames ->
+                    run.listObjects(
+                        ObjectNames.HEAD_PREFIX + digits,
+                        headNames -> {
+                          reportDeletedHeads(markerNames, Set.copyOf(headNames));
+                          callback.accept(headNames, pageNames);
+                        })));
+  }
+
+  private void reportDeletedHeads(List<String> markerNames, Set<String> headNames) {
+    for (String key :
+        ObjectNames.parseMarkerNames(ObjectNames.CREATION_MARKER_PREFIX, markerNames)) {
+      String headName = ObjectNames.getHeadName(key);
+      if (!headNames.contains(headName) && !logs.willReportMissingHead(key)) {
+        run.report(Finding.Kind.MISSING, headName, "key " + key + " has a creation marker");
+      }
+    }
   }
 
   /** Reports the objects that no partition lists, since their names do not start with a hash. */

@@ -261,6 +261,10 @@ final class LogChecker {
     unseenKeys.remove(key);
   }
 
+  boolean willReportMissingHead(String key) {
+    return unseenKeys.containsKey(key);
+  }
+
   /** A head precedes its key's first record, and the heads were listed after the logs were read. */
   void reportMissingHeads() {
     new TreeMap<>(unseenKeys)

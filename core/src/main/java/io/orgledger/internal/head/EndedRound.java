@@ -20,7 +20,7 @@ public final class EndedRound {
   public enum Cause {
     /** The key has no head, and so no round. */
     CREATED,
-    /** The head names no log: an import wrote it, or the holder of a vacant key. */
+    /** An import wrote the head, which names no log. */
     IMPORTED,
     RELEASED,
     SEALED
@@ -49,7 +49,20 @@ public final class EndedRound {
 
   /** Returns null unless {@code stored} names no log. */
   public static @Nullable EndedRound findInHead(StoredHead stored) {
-    return stored.head().getLogId() == 0 ? new EndedRound(stored, List.of(), Cause.IMPORTED) : null;
+    if (stored.head().getLogId() != 0) {
+      return null;
+    }
+    return new EndedRound(
+        stored, List.of(), isImported(stored.head()) ? Cause.IMPORTED : Cause.RELEASED);
+  }
+
+  /**
+   * An import has versions but records no round for them, unlike a holder that gives its key up.
+   */
+  private static boolean isImported(Head head) {
+    return StoredHead.getBaseVersion(head) > 0
+        && head.getPastRoundsCount() == 0
+        && !head.getIdsHaveRounds();
   }
 
   /**
@@ -85,6 +98,16 @@ public final class EndedRound {
     return offer.getHasRecords() && stored.matchesOffer(offer)
         ? new EndedRound(stored, offer.getDeltasList(), sealed ? Cause.SEALED : Cause.RELEASED)
         : null;
+  }
+
+  /** Returns whether the key has a head, whose creation marker is not known to be stored. */
+  public boolean mayLackMarker() {
+    return etag != null && !head.getHasMarker();
+  }
+
+  /** Returns this round, once its key's creation marker is known to be stored. */
+  EndedRound withMarker() {
+    return new EndedRound(head.toBuilder().setHasMarker(true).build(), etag, deltas, cause);
   }
 
   public Cause getCause() {

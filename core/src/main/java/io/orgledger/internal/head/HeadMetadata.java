@@ -9,10 +9,11 @@ public final class HeadMetadata {
   private final long round;
   private final long logId;
   private final long nonce;
-  private final long putCount;
+  private long putCount;
   private final PastRounds pastRounds;
   private final boolean idsHaveRounds;
-  private final String etag;
+  private String etag;
+  private boolean hasMarker;
 
   public HeadMetadata(StoredHead stored) {
     Head head = stored.head();
@@ -23,7 +24,19 @@ public final class HeadMetadata {
     putCount = head.getPutCount();
     pastRounds = PastRounds.fromHead(head);
     idsHaveRounds = head.getIdsHaveRounds();
+    hasMarker = head.getHasMarker();
     etag = stored.etag();
+  }
+
+  /** Follows {@code stored}, a checkpoint of this head's round. */
+  public void recordCheckpoint(StoredHead stored) {
+    putCount = stored.head().getPutCount();
+    etag = stored.etag();
+  }
+
+  /** Notes that the key's creation marker is stored, which the next head records. */
+  public void recordMarker() {
+    hasMarker = true;
   }
 
   public String getEtag() {
@@ -44,6 +57,7 @@ public final class HeadMetadata {
         .setLogId(logId)
         .setNonce(nonce)
         .setPutCount(putCount)
+        .setHasMarker(hasMarker)
         .setIdsHaveRounds(idsHaveRounds)
         .setSnapshot(snapshot)
         .build();

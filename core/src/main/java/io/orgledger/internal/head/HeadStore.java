@@ -10,6 +10,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +58,36 @@ public final class HeadStore {
             .setKey(previous.getKey())
             .setRound(Math.max(minRound, previous.getRound() + 1))
             .setLogId(logId)
+            .setHasMarker(previous.getHasMarker())
             .setIdsHaveRounds(store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3))
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
             .setSnapshot(finalState.encodeSnapshot())
             .build();
     return putHead(head, ended.getEtag(), hedgeDelayNanos, callback);
+  }
+
+  /** Returns whether {@link #ensureMarker} must precede the round after {@code ended} (rule 8). */
+  public boolean needsMarker(EndedRound ended) {
+    return ended.mayLackMarker() && CreationMarkers.isEnabled(store);
+  }
+
+  /** Passes on {@code ended} with a stored marker, which all later heads of its key record. */
+  public void ensureMarker(
+      EndedRound ended, BooleanSupplier isNeeded, Consumer<EndedRound> callback) {
+    CreationMarkers.ensureMarker(
+        store.createScopedClient(isNeeded),
+        ended.getHead().getKey(),
+        () -> callback.accept(ended.withMarker()));
+  }
+
+  /** Puts the marker of {@code first}, the head that has created its key. False below level 3. */
+  public boolean tryPutMarker(StoredHead first, long hedgeDelayNanos, Runnable onStored) {
+    if (!CreationMarkers.isEnabled(store)) {
+      return false;
+    }
+    CreationMarkers.putMarker(store, first.head().getKey(), hedgeDelayNanos, onStored);
+    return true;
   }
 
   /** Replaces the snapshot of {@code current} by one whose writes are saved (rule 6). */
@@ -84,6 +109,7 @@ public final class HeadStore {
         Head.newBuilder()
             .setKey(previous.getKey())
             .setRound(Math.max(minRound, ended.getRound() + 1))
+            .setHasMarker(previous.getHasMarker())
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
             .setSnapshot(snapshot)

@@ -44,10 +44,10 @@ public final class StoredKeyLoader {
       @Nullable EndedRound endedRound)
       implements Result {}
 
-  /** The key has no head. */
+  /** The key has neither a head nor a creation marker. */
   public record Absent() implements Result {}
 
-  /** The head, or its log, is damaged or incomplete. */
+  /** The head is damaged or deleted, or its log is damaged or incomplete. */
   public record Corrupt(String reason) implements Result {}
 
   public StoredKeyLoader(StoreClient store, StateStore stateStore) {
@@ -67,6 +67,11 @@ public final class StoredKeyLoader {
 
   /** Loads {@code key}. The caller releases {@code memory} once it has dropped the state. */
   public void load(String key, ReadReservation memory, Consumer<Result> callback) {
+    loadHead(key, memory, callback, () -> checkMarker(key, memory, callback));
+  }
+
+  private void loadHead(
+      String key, ReadReservation memory, Consumer<Result> callback, Runnable onAbsent) {
     HeadPrefix.readHead(
         store,
         key,
@@ -75,6 +80,21 @@ public final class StoredKeyLoader {
         result -> {
           if (result instanceof Found found) {
             loadLog(key, found, memory, callback);
+          } else {
+            onAbsent.run();
+          }
+        });
+  }
+
+  private void checkMarker(String key, ReadReservation memory, Consumer<Result> callback) {
+    Runnable reportDeletion =
+        () -> callback.accept(new Corrupt(CreationMarkers.describeDeletedHead(key)));
+    store.get(
+        CreationMarkers.createRequest(key),
+        marker -> {
+          if (marker instanceof Found) {
+            // The key may have been created since the read of its head.
+            loadHead(key, memory, callback, reportDeletion);
           } else {
             callback.accept(new Absent());
           }

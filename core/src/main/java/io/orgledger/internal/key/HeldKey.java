@@ -26,10 +26,14 @@ public final class HeldKey {
   private final LogKeyEntry listing;
   private final HandoffEvent takeoverEvent;
   private HeldKeyState lifeCycleState = HeldKeyState.LOADED;
-  private HeadMetadata head;
+  private final HeadMetadata head;
   private List<Call> blockedCalls = new ArrayList<>(0);
   private List<Runnable> loadCallbacks = new ArrayList<>(0);
   private @Nullable Runnable deferredRelease;
+
+  /** Null unless the put of the key's creation marker is running. */
+  private @Nullable List<Runnable> markerCallbacks;
+
   private int pageLoadCount;
   private long lastUseNanos;
   private long requestCount;
@@ -127,7 +131,31 @@ public final class HeldKey {
   }
 
   void replaceHead(StoredHead stored) {
-    head = new HeadMetadata(stored);
+    head.recordCheckpoint(stored);
+  }
+
+  /** Defers all answers and effects of this new key until {@link #onMarkerStored} (rule 8). */
+  public void awaitMarker() {
+    markerCallbacks = new ArrayList<>(1);
+  }
+
+  public void onMarkerStored() {
+    List<Runnable> callbacks = requireNonNull(markerCallbacks);
+    markerCallbacks = null;
+    head.recordMarker();
+    callbacks.forEach(Runnable::run);
+  }
+
+  public void runAfterMarker(Runnable callback) {
+    if (markerCallbacks == null) {
+      callback.run();
+    } else {
+      markerCallbacks.add(callback);
+    }
+  }
+
+  public boolean isAwaitingMarker() {
+    return markerCallbacks != null;
   }
 
   /** Runs {@code commitRelease} as soon as no checkpoint is running. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Logs the write of an outcome, if it has one, and holds back its answer and effects until the
- * store has confirmed what they depend on (safety rules 1 and 7).
+ * store has confirmed what they depend on (safety rules 1, 7 and 8).
  */
 final class OutcomeCommitter {
   private final Scheduler scheduler;
@@ -39,7 +39,7 @@ final class OutcomeCommitter {
     Response response = restoreFirstRound(held, outcome.response());
     Status status = response.getStatus();
     Runnable afterSave = outcome.afterSave();
-    Runnable answer =
+    Runnable sendAnswer =
         () -> {
           held.recordCommitWait(Math.max(0, scheduler.getEventNanos() - nowNanos));
           if (call != null) {
@@ -49,6 +49,7 @@ final class OutcomeCommitter {
             afterSave.run();
           }
         };
+    Runnable answer = held.isAwaitingMarker() ? () -> held.runAfterMarker(sendAnswer) : sendAnswer;
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
       call.markPossiblyApplied();
     }
@@ -60,7 +61,7 @@ final class OutcomeCommitter {
       long erasedVersion = requireNonNull(listing.getState()).getErasure().getVersion();
       listing.runAfterSave(Math.max(response.getVersion(), erasedVersion), answer);
     } else if (status == Status.STATUS_UNAVAILABLE) {
-      answer.run();
+      sendAnswer.run();
     } else if (call != null && !router.tryRetainResult(call, response)) {
       router.completeCall(call, ErrorResponses.OVERLOADED);
     } else {

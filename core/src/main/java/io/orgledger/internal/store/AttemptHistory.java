@@ -107,7 +107,7 @@ record AttemptHistory(
           switch (request.kind()) {
             case ROOT -> Problem.Kind.ROOT_PUT;
             case RUN, SLOT, LOG_OTHER -> Problem.Kind.RUN_PUT;
-            case HEAD -> Problem.Kind.HEAD_PUT;
+            case HEAD, CREATION_MARKER -> Problem.Kind.HEAD_PUT;
             case PAGE -> Problem.Kind.PAGE_PUT;
             case PEER_KEY, PROBE, OTHER -> Problem.Kind.OTHER_PUT;
           };

@@ -3,6 +3,7 @@ package io.orgledger.internal.store;
 /** The role of an object, which decides how the store stack treats its requests. */
 public enum ObjectKind {
   HEAD,
+  CREATION_MARKER,
   PAGE,
   ROOT,
   RUN,
@@ -25,6 +26,9 @@ public enum ObjectKind {
     }
     if (name.startsWith(ObjectNames.HEAD_PREFIX)) {
       return HEAD;
+    }
+    if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
+      return CREATION_MARKER;
     }
     if (name.startsWith(ObjectNames.PAGE_PREFIX)) {
       return PAGE;

@@ -30,6 +30,8 @@ public final class ObjectNames {
   public static final String GENERATION_PREFIX = "generations/";
   public static final String PAUSE_MARKER_PREFIX = "paused/";
   public static final String DUE_MARKER_PREFIX = "due/";
+  public static final String CREATION_MARKER_PREFIX = "created/";
+  public static final String CREATION_MARKER_SCAN = "marker-scan";
   public static final String IMPORT_SCAN = "import-scan";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
@@ -86,8 +88,11 @@ public final class ObjectNames {
     }
   }
 
-  /** Returns the key of a head or page, or null for any other name. */
+  /** Returns the key of a head, page or creation marker, or null for any other name. */
   static @Nullable String findKey(String name) {
+    if (name.startsWith(CREATION_MARKER_PREFIX)) {
+      return findKey(HEAD_PREFIX + name.substring(CREATION_MARKER_PREFIX.length()));
+    }
     int endIndex = name.lastIndexOf('/');
     String headName =
         name.startsWith(PAGE_PREFIX) && endIndex > PAGE_PREFIX.length()
@@ -100,6 +105,10 @@ public final class ObjectNames {
   public static String getAbsentName(String name) {
     return name.substring(0, Math.min(name.length() - 1, name.indexOf('/') + 1 + HASH_DIGITS))
         + ".absent";
+  }
+
+  public static String getCreationMarkerName(String key) {
+    return CREATION_MARKER_PREFIX + encodeText(key);
   }
 
   public static String getPauseMarkerName(String key) {

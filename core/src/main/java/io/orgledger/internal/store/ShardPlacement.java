@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Places objects on shards by the hash digits that follow {@code heads/}, {@code pages/}, {@code
- * logs/} or {@code probes/}. A key's head and pages therefore share a shard, and so do a log's
- * objects. Every other object is in the first shard. This placement is part of the storage format.
+ * Places objects on shards by the hash digits that follow {@code heads/}, {@code created/}, {@code
+ * pages/}, {@code logs/} or {@code probes/}. A key's head, creation marker and pages therefore
+ * share a shard, and so do a log's objects. Every other object is in the first shard. This
+ * placement is part of the storage format.
  */
 public final class ShardPlacement {
   public static final int ALL_SHARDS = -1;
@@ -18,6 +19,7 @@ public final class ShardPlacement {
   private static final List<String> SHARDED_PREFIXES =
       List.of(
           ObjectNames.HEAD_PREFIX,
+          ObjectNames.CREATION_MARKER_PREFIX,
           ObjectNames.PAGE_PREFIX,
           ObjectNames.LOG_PREFIX,
           ObjectNames.PROBE_PREFIX);

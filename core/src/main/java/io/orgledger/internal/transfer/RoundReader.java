@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadPrefix;
+import io.orgledger.internal.head.MarkerCoverage;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
@@ -33,6 +34,8 @@ final class RoundReader {
   private static final long SEARCH_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final ListingSearch listingSearch;
+  private final MarkerCoverage coverage;
+  private final MarkerReader markerReader;
   private final StoreClient store;
   private final LogReaderCache logReaders;
   private final Membership membership;
@@ -46,6 +49,8 @@ final class RoundReader {
       Membership membership,
       int maxDirectlyReadLogs,
       Metrics metrics) {
+    markerReader = new MarkerReader(store);
+    coverage = new MarkerCoverage(store);
     listingSearch = new ListingSearch(scheduler, logReaders, SEARCH_TIMEOUT_NANOS, () -> {});
     this.store = store;
     this.logReaders = logReaders;
@@ -56,6 +61,10 @@ final class RoundReader {
 
   void readHeadPrefix(String key, BooleanSupplier shouldRetry, Consumer<GetResult> callback) {
     store.getWhile(shouldRetry, HeadPrefix.createRequest(key), callback);
+  }
+
+  MarkerReader getMarkerReader() {
+    return markerReader;
   }
 
   /** Reports a failure once failures last, since the caller holds memory for the head. */
@@ -72,14 +81,18 @@ final class RoundReader {
 
   /**
    * Reports whether a sealed log lists {@code key}, whose offer may not have arrived yet. Skips the
-   * logs that a takeover may not read itself.
+   * logs that a takeover may not read itself, and all logs once every key has a creation marker.
    */
   void searchSealedLogs(String key, Consumer<Boolean> callback) {
     List<Long> logIds =
         membership.getView().getSealedLogIds().stream()
             .filter(logId -> !expectsOffers(logId) && !getStoreHealth().isLogFailing(logId))
             .toList();
-    listingSearch.searchLogs(logIds, key, callback);
+    if (logIds.isEmpty() || coverage.pollCoverage()) {
+      callback.accept(false);
+    } else {
+      listingSearch.searchLogs(logIds, key, result -> callback.accept(result.isListed()));
+    }
   }
 
   private boolean expectsOffers(long logId) {

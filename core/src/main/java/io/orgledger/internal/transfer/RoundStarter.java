@@ -60,6 +60,7 @@ final class RoundStarter {
     private final long takeoverStartNanos;
     private StoreClient.@Nullable PendingSwap swap;
     private final long startNanos = scheduler.getNanos();
+    private long hedgeDelayNanos;
     private boolean mayHedge;
     private boolean hedgedImmediately;
 
@@ -111,6 +112,16 @@ final class RoundStarter {
     this.firstRound = firstRound;
     hedging = new HedgePolicy(log.getSettings().hedgeFraction());
     conflictCount = metrics.getCounter("takeover_conflicts_total");
+  }
+
+  /** See {@link HeadStore#needsMarker}. */
+  boolean needsMarker(EndedRound ended) {
+    return heads.needsMarker(ended);
+  }
+
+  /** See {@link HeadStore#ensureMarker}. */
+  void ensureMarker(EndedRound ended, BooleanSupplier isNeeded, Consumer<EndedRound> callback) {
+    heads.ensureMarker(ended, isNeeded, callback);
   }
 
   /** Replays the records of {@code ended}, while this log is open and {@code isActive} holds. */
@@ -172,7 +183,7 @@ final class RoundStarter {
     Attempt attempt = new Attempt(ended, takeoverStartNanos);
     // Each attempt copies the head to direct memory, and a rejected one reads it back.
     attempt.mayHedge = finalState.getUnflushedHeadBytes() <= StateSettings.MAX_CARRIED_BYTES;
-    long hedgeDelayNanos =
+    attempt.hedgeDelayNanos =
         hedging.startPut() * (attempt.cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
     attempt.swap =
         heads.startRound(
@@ -180,7 +191,7 @@ final class RoundStarter {
             finalState,
             log.getLogId(),
             attempt.cause == Cause.CREATED ? firstRound.getAsLong() : 0,
-            isUrgent && attempt.mayHedge ? hedgeDelayNanos : 0,
+            isUrgent && attempt.mayHedge ? attempt.hedgeDelayNanos : 0,
             stored -> {
               hedging.finishPut(scheduler.getNanos() - attempt.startNanos);
               conflictCount.add(stored == null ? 1 : 0);
@@ -222,6 +233,10 @@ final class RoundStarter {
             .setDurationNanos(scheduler.getNanos() - attempt.takeoverStartNanos)
             .build();
     HeldKey held = keys.addKey(stored, state, event);
+    if (attempt.cause == Cause.CREATED
+        && heads.tryPutMarker(stored, attempt.hedgeDelayNanos, held::onMarkerStored)) {
+      held.awaitMarker();
+    }
     held.getListing().runAfterAcquire(() -> releasedRounds.onAcquired(key, round));
     if (attempt.hedgedImmediately) {
       log.commitImmediately();

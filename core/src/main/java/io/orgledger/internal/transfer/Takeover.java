@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.CreationMarkers;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.ReadReservation;
@@ -25,6 +26,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreHealth;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +87,8 @@ final class Takeover {
     FORWARDING,
     /** The holder has refused a call or is unknown. Leads to IDLE, and the calls start over. */
     BACKING_OFF,
+    /** The round has ended, and its head does not record that the creation marker is stored. */
+    MARKING,
     /** The round has ended, and its records are applied to its head. */
     REPLAYING,
 
@@ -94,7 +98,7 @@ final class Takeover {
     FINISHED;
 
     boolean hasPermit() {
-      return this == READING || this == REPLAYING || this == WRITING_HEAD;
+      return this == READING || this == MARKING || this == REPLAYING || this == WRITING_HEAD;
     }
   }
 
@@ -161,6 +165,9 @@ final class Takeover {
   private long forwardingStartNanos;
   private @Nullable String unusableEtag;
 
+  /** Whether a read has found the key's creation marker, so that an absent head is damage. */
+  private boolean hasMarker;
+
   /** The result of earlier reads, which replaces the next head read if its log is sealed. */
   private @Nullable StoredHead retainedHead;
 
@@ -201,7 +208,7 @@ final class Takeover {
   }
 
   boolean isWritingHead() {
-    return state == State.REPLAYING || state == State.WRITING_HEAD;
+    return state == State.MARKING || state == State.REPLAYING || state == State.WRITING_HEAD;
   }
 
   /** Returns whether the takeover will go on without a further call or offer. */
@@ -384,12 +391,17 @@ final class Takeover {
   }
 
   private void abandonPutIfFailing() {
-    if (attempt != null
-        && reader.getStoreHealth().hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+    if ((attempt == null && state != State.MARKING)
+        || !reader
+            .getStoreHealth()
+            .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+      return;
+    }
+    if (attempt != null) {
       attempt.abandonPut();
       unresolvedRound = Math.max(unresolvedRound, attemptRound);
-      retryFailingKey();
     }
+    retryFailingKey();
   }
 
   /** Frees the permit and the records. */
@@ -505,9 +517,12 @@ final class Takeover {
     earlierCallCount = calls.size();
     int expectedStepNumber = stepNumber;
     boolean wasListed = !offers.isEmpty() || host.isListed(key);
+    BooleanSupplier shouldRetry = () -> stepNumber == expectedStepNumber && isAwaited();
+    boolean mayBeNew = !wasListed && !hasMarker && !calls.isEmpty();
+    MarkerReader.Read marker = reader.getMarkerReader().prepareRead(key, mayBeNew, shouldRetry);
     reader.readHeadPrefix(
         key,
-        () -> stepNumber == expectedStepNumber && isAwaited(),
+        shouldRetry,
         bindToStep(
             result -> {
               long largeHeadBytes = HeadPrefix.estimateLargeHeadBytes(result);
@@ -520,10 +535,24 @@ final class Takeover {
               } else if (wasListed) {
                 host.markListed(key);
                 fail(ListingSearch.describeMissingHead(key));
+              } else if (hasMarker) {
+                fail(CreationMarkers.describeDeletedHead(key));
               } else {
-                reader.searchSealedLogs(key, bindToStep(this::handleAbsentHead));
+                marker.awaitResult(bindToStep(this::inspectMarker));
               }
             }));
+  }
+
+  private void inspectMarker(GetResult result) {
+    if (result instanceof Found) {
+      // The key may have been created since the read of its head.
+      hasMarker = true;
+      readHead();
+    } else if (result instanceof Failed) {
+      finish(null, router::route);
+    } else {
+      reader.searchSealedLogs(key, bindToStep(this::handleAbsentHead));
+    }
   }
 
   private void readLargeHead() {
@@ -543,6 +572,7 @@ final class Takeover {
   }
 
   private void decodeHead(Found found) {
+    reader.getMarkerReader().recordFoundHead();
     try {
       inspectHead(StoredHead.decode(key, found));
     } catch (CorruptObjectException e) {
@@ -720,7 +750,18 @@ final class Takeover {
     if (sizeBytes > MAX_UNRESERVED_BYTES && headMemory == null) {
       memory.resize(BASE_BYTES + MemoryBudget.getArrayBytes(sizeBytes));
     }
-    reserveMemory(sizeBytes, () -> replayRecords(ended));
+    reserveMemory(sizeBytes, () -> ensureMarker(ended));
+  }
+
+  private void ensureMarker(EndedRound ended) {
+    if (!starter.needsMarker(ended)) {
+      replayRecords(ended);
+      return;
+    }
+    transitionTo(State.MARKING);
+    unreservedHeadBytes = headMemory == null ? ended.getSizeBytes() : 0;
+    int expectedStepNumber = stepNumber;
+    starter.ensureMarker(ended, () -> stepNumber == expectedStepNumber, this::replayRecords);
   }
 
   /**
@@ -801,6 +842,9 @@ final class Takeover {
     if (held == null) {
       readHead();
       return;
+    }
+    if (held.isAwaitingMarker()) {
+      held.runAfterMarker(transfers.acquireTimedPermit());
     }
     offers.forEach(offer -> acknowledger.acknowledgeOffer(offer, held.getListing()));
     finish(held, router::route);

@@ -3,6 +3,7 @@ package io.orgledger.internal.transfer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import java.util.PriorityQueue;
@@ -40,6 +41,8 @@ final class TransferScheduler {
    * On a saturated core, further permits would only lengthen the event queue of the loaded keys.
    */
   private static final int SATURATED_PERMIT_COUNT = 32;
+
+  private static final long TIMED_PERMIT_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Work on a batch of keys. It may find that nothing is left to do. */
   interface Task {
@@ -107,6 +110,26 @@ final class TransferScheduler {
   /** Takes a permit even if none is free, so a batch can exceed the bound by its size. */
   void acquirePermit() {
     usedPermitCount++;
+  }
+
+  /**
+   * Takes a permit for a request that outlasts its takeover, and returns the action that releases
+   * it. The permit expires, since a request that keeps failing retries without one.
+   */
+  Runnable acquireTimedPermit() {
+    acquirePermit();
+    Lifetime permit = new Lifetime();
+    Runnable release =
+        permit.bindTask(
+            () -> {
+              permit.close();
+              releasePermit();
+            });
+    Scheduler.Cancellable expiry = scheduler.schedule(TIMED_PERMIT_NANOS, release);
+    return () -> {
+      expiry.cancel();
+      release.run();
+    };
   }
 
   int getUsedPermitCount() {

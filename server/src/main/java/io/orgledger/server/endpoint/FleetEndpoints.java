@@ -76,7 +76,7 @@ final class FleetEndpoints {
     router.addRoute("GET", "/v1/lost-heads", this::listLostHeads);
   }
 
-  /** The other listings take their names from the heads, so they omit these organizations. */
+  /** The other listings do not name the cause, and omit those that have no creation marker. */
   private void listLostHeads(Exchange exchange) {
     refuseIfUnready();
     Reservation reservation = reserveScanMemory(MAX_SCAN_LIMIT);

@@ -56,6 +56,7 @@ public final class StoreAudit {
     long savedDueMillis;
     long highestListedRound;
     boolean released;
+    boolean hasMarker;
   }
 
   public StoreAudit(Map<String, Found> objects) {
@@ -75,6 +76,11 @@ public final class StoreAudit {
   /** Returns the stored head; round 0 if there is none. */
   public Head getHead(String key) {
     return getKey(key).head;
+  }
+
+  /** Returns whether the creation marker of {@code key} has landed. */
+  public boolean hasMarker(String key) {
+    return getKey(key).hasMarker || objects.containsKey(ObjectNames.getCreationMarkerName(key));
   }
 
   /** Returns the roots of all logs, by log id. */
@@ -118,6 +124,8 @@ public final class StoreAudit {
       if (name.startsWith(ObjectNames.HEAD_PREFIX)) {
         checkEtagIsNew(name, current);
         auditHead(ObjectFormat.HEAD.decode(name, current.body(), Head.parser()));
+      } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
+        auditMarker(name);
       } else if (isRootName(name)) {
         checkEtagIsNew(name, current);
         auditRoot(ObjectFormat.ROOT.decode(name, current.body(), Root.parser()));
@@ -142,6 +150,17 @@ public final class StoreAudit {
     }
   }
 
+  private void auditMarker(String name) {
+    for (String key :
+        ObjectNames.parseMarkerNames(ObjectNames.CREATION_MARKER_PREFIX, List.of(name))) {
+      check(
+          getHead(key).getRound() > 0 || objects.containsKey(ObjectNames.getHeadName(key)),
+          "rule 8: key=%s: its creation marker precedes its first head",
+          key);
+      getKey(key).hasMarker = true;
+    }
+  }
+
   /** Content may replace its placeholder, and a tombstone a segment that may be deleted. */
   private void auditOverwrite(String name, Found previous, Found current)
       throws CorruptObjectException {
@@ -156,6 +175,11 @@ public final class StoreAudit {
 
   public void auditDeletion(String clientAddress, String name) {
     deletedNames.add(name);
+    check(
+        !name.startsWith(ObjectNames.CREATION_MARKER_PREFIX),
+        "rule 8: %s deleted %s",
+        clientAddress,
+        name);
     check(
         !name.startsWith(ObjectNames.HEAD_PREFIX) && !isRootName(name),
         "rule 11: %s deleted %s",
@@ -190,6 +214,11 @@ public final class StoreAudit {
     String key = head.getKey();
     AuditedKey audited = getKey(key);
     Head previous = audited.head;
+    check(
+        !head.getHasMarker() || hasMarker(key),
+        "rule 8: key=%s: round %d records a creation marker that is not stored",
+        key,
+        head.getRound());
     if (previous.getRound() == 0 && head.getLogId() == 0) {
       // An import saves its writes with the first head.
       audited.savedVersion = getBaseVersion(head);

@@ -54,6 +54,8 @@ public final class AuditCheck {
       if (record.isDelete()) {
         audit.auditDeletion(record.client(), name);
         logObjects.remove(name);
+      } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
+        audit.auditPut(name, null, new Found(ByteString.EMPTY, requireNonNull(record.etag())));
       } else if (isLogObject || name.startsWith(ObjectNames.HEAD_PREFIX)) {
         if (record.body() == null) {
           throw new IllegalArgumentException(

@@ -7,6 +7,7 @@ import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -56,6 +57,8 @@ public final class SimulatedStore {
   private final List<Observer> observers = new ArrayList<>();
   private final List<HeldRequest> pendingHolds = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
+  private final List<String> hiddenNames = new ArrayList<>();
+  private final Map<String, Long> restoreNanosByName = new TreeMap<>();
   private final Set<String> disconnectedAddresses = new HashSet<>();
   private final long[] requestCounts = new long[Method.values().length];
   private final AtomicInteger maxConcurrency = new AtomicInteger();
@@ -111,6 +114,25 @@ public final class SimulatedStore {
     Rule rule = new Rule(filter, fault, delay);
     rules.add(rule);
     return () -> rules.remove(rule);
+  }
+
+  /**
+   * Makes GETs of {@code name} find no object until the returned action runs, as if it were deleted
+   * from outside and then restored. A put still meets the object.
+   */
+  public Runnable hideObject(String name) {
+    world.traceEvent(() -> name + " is hidden");
+    hiddenNames.add(name);
+    return () -> {
+      hiddenNames.remove(name);
+      restoreNanosByName.put(name, world.getNanos());
+    };
+  }
+
+  /** Returns whether {@link #hideObject} has applied to {@code name} since {@code startNanos}. */
+  public boolean wasHiddenSince(String name, long startNanos) {
+    return hiddenNames.contains(name)
+        || restoreNanosByName.getOrDefault(name, Long.MIN_VALUE) >= startNanos;
   }
 
   /** Sets the limits, except the idle timeout, since there are no connections. */
@@ -340,7 +362,10 @@ public final class SimulatedStore {
     public void get(GetRequest get, Consumer<GetResult> callback) {
       sendRequest(
           createRequest(Method.GET, get.name()),
-          () -> SimulatedStore.<GetResult>getResult(result -> bucket.get(get, result)),
+          () ->
+              hiddenNames.contains(get.name())
+                  ? new Absent()
+                  : SimulatedStore.<GetResult>getResult(result -> bucket.get(get, result)),
           failure -> failure,
           callback);
     }

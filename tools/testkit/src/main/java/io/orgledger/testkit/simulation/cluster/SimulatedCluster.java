@@ -249,10 +249,13 @@ public final class SimulatedCluster {
   }
 
   public Call submitStoreRead(String key) {
+    long startNanos = world.getNanos();
     Consumer<Response> damageCheck =
         response ->
             check(
-                damageAllowed || response.getStatus() == Response.Status.STATUS_READ,
+                damageAllowed
+                    || response.getStatus() == Response.Status.STATUS_READ
+                    || world.getStore().wasHiddenSince(ObjectNames.getHeadName(key), startNanos),
                 "promise 4: key=%s: a store read failed: %s",
                 key,
                 response.getErrorMessage());

@@ -7,6 +7,7 @@ import io.orgledger.api.Write;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageReport;
 import io.orgledger.testkit.audit.Violation;
@@ -96,6 +97,8 @@ final class RecordingClient {
   }
 
   void sendStoreRead(int keyIndex) {
+    long startNanos = world.getNanos();
+    String headName = ObjectNames.getHeadName(KeySpace.getKey(keyIndex));
     Attempt.Builder attempt =
         startAttempt(Attempt.newBuilder().setKind(Kind.STORE_READ).setKeyIndex(keyIndex).build());
     storeReader
@@ -112,7 +115,8 @@ final class RecordingClient {
                       } else {
                         Violation.check(
                             failure instanceof OrgledgerException error
-                                && error.getReason() == OrgledgerException.Reason.TIMEOUT,
+                                && (error.getReason() == OrgledgerException.Reason.TIMEOUT
+                                    || world.getStore().wasHiddenSince(headName, startNanos)),
                             "promise 4: a store read failed: %s",
                             failure);
                       }

@@ -142,6 +142,11 @@ public final class ReferenceModel {
         action,
         response.getStatus(),
         applied);
+    check(
+        !level2ActionIds.isEmpty() || audit.hasMarker(key),
+        "rule 8: key=%s: %s is answered before the creation marker is stored",
+        key,
+        action);
     long savedRound = audit.getSavedRound(key, observation.version());
     boolean isLevel2Write = level2ActionIds.contains(action.id());
     check(

@@ -39,6 +39,8 @@ enum Fault {
   SHARD_CUT,
   /** Every put of one replica's root, or of one head, is throttled, whoever sends it. */
   THROTTLED_OBJECT,
+  /** The head of a key that has a creation marker is deleted from outside, and later restored. */
+  DELETED_HEAD,
   STORE_OUTAGE,
   STORE_FAULTS,
   HELD_REQUEST,

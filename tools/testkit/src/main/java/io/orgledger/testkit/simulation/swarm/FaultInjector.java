@@ -143,6 +143,7 @@ final class FaultInjector {
       case STORE_DISCONNECT -> disconnectStore(target);
       case SHARD_CUT -> scheduleUndo(cutShard(sampler.sampleBoolean(0.8) ? target : null));
       case THROTTLED_OBJECT -> throttleObject(target);
+      case DELETED_HEAD -> hideHead();
       case STORE_OUTAGE -> injectStoreFaults(1, List.of(sampleStoreFault()));
       case STORE_FAULTS ->
           injectStoreFaults(
@@ -271,6 +272,16 @@ final class FaultInjector {
             : ObjectNames.getRootName(replica.getLogId());
     world.traceEvent(() -> "puts of " + name + " are throttled");
     scheduleUndo(store.addRule(request -> request.isPut(name), StoreFault.THROTTLE, Duration.ZERO));
+  }
+
+  private void hideHead() {
+    String prefix = ObjectNames.CREATION_MARKER_PREFIX;
+    List<String> names =
+        store.getObjects().keySet().stream().filter(name -> name.startsWith(prefix)).toList();
+    if (!names.isEmpty()) {
+      String key = sampler.sampleElement(ObjectNames.parseMarkerNames(prefix, names));
+      scheduleUndo(store.hideObject(ObjectNames.getHeadName(key)));
+    }
   }
 
   private void injectMessageFaults() {

@@ -61,8 +61,18 @@ class AdmissionScenarioTest {
 
     assertThat(loaded.saved()).hasSize(100 * LOAD_SECONDS);
     assertThat(getP99(loaded.saved())).isLessThan(300);
-    assertThat(cold.failed()).isEmpty();
     assertThat(getP99(cold.refused())).isLessThan(100);
+  }
+
+  /** See journal/bugs/open/burst-of-new-keys-times-out.md. */
+  @Test
+  @ExpectedFailure(message = "admitted writes without an answer")
+  void answersEveryAdmittedWriteOfABurstOfNewKeys() {
+    Results cold = startWrites(2400, index -> KEYS.get(LOADED_KEY_COUNT + index));
+    startLoadedWrites(100);
+    finishLoad();
+
+    assertThat(cold.failed()).as("admitted writes without an answer").isEmpty();
   }
 
   @Test

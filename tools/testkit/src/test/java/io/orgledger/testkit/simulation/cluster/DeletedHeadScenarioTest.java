@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
@@ -354,7 +353,6 @@ class DeletedHeadScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "round=1: checkpoint at version 0")
   void refusesKeyOfUnreadableLog() {
     SimulatedReplica a = scenario.startReplica("a");
     saveLargeWrites(a, List.of(KEY));
