@@ -30,4 +30,6 @@ The pool now has room for them (`servesRequestWhileManyExpiredPutsKeepTheirConne
 In that tester's 70 kills, one seal was undone and none of 56,670 saved writes was lost. Before the fix, replicas exited in 2 of 2 runs with long stalls, and one run lost writes; with it, in 0 of 4.
 Behind nginx with the settings of docs/stores.md, the script undid none of 5,304 aborted creations, against 83 of 3,645 without it.
 
+Off loopback, writers now [refuse a MinIO without a proxy](../../decisions/store/store-contract.md) unless that is allowed.
+
 **Tests.** `S3ResponseTest.keepsConnectionOfSentPutOpenUntilItsLateResponse`. `StorageScenarioTest.keepsWritesIfStoreCommitsPutOfDeadHolderOverLaterOne` is an expected failure.

@@ -31,3 +31,5 @@ On `s3-standard`, 10,000 small organizations take 4.8, 5.0 and 5.3 s to export, 
 **Test.** `SlowLinkTransferTest`.
 
 **Cost of `HeadReadLimiter`.** With 95% to 99% of the GETs delayed by 1.2 s, a tester of the fix, a model, measured 57 to 65 s for an export, against 28 to 29 s before.
+
+**Superseded.** Heads and pages now share [one limit](../../../decisions/store/store-stack.md).

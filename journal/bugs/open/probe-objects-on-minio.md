@@ -1,16 +1,0 @@
-# Health probes left objects on MinIO
-
-Found by the membership tester, a model.
-
-**Symptom.** After puts under a prefix had failed, `.probe` objects remained under `heads/`, `pages/` and `logs/`, also after an erasure.
-
-**Cause.** The [probe of a prefix](prefix-fault-keeps-keys.md) sends `If-Match` for an absent object, which MinIO accepts.
-
-**Fix.** A probe that stores or finds the object deletes it. The object remains if the last response is lost or the last delete fails.
-
-**Failed attempts.** On an absent object, MinIO 2025-01-20 also accepts `If-Match: *`, and `If-Match` together with `If-None-Match` or `If-Unmodified-Since`.
-A wrong `Content-MD5` made it answer `400 BadDigest` and store nothing, but [hid prefix faults](../fixed/membership/probe-digest-hides-faults.md), and was reverted.
-
-**Cost.** Up to two deletes for each such probe on MinIO.
-
-**Test.** `ShardProbeTest`
