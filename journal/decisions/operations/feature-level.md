@@ -69,3 +69,11 @@ object of 0.2.0 once. At level 3 it reads only the member objects of members tha
 - That a fenced replica of 0ae465f exits. It cannot authenticate to a new peer, takes itself for the smaller side of a partition, and waits unready.
 - That a rise beside a running replica of 0.2.0 costs only that replica. In a fleet of two, the new one can lose the partition rule before its fence lands, and is then
   unavailable for over 10 s. `migrate` therefore refuses while such a replica answers challenges.
+
+## Converting keys
+
+Holders keep reading format 1 in place, so no upgrade waits for a conversion. Converting every entry at the takeover was rejected on paper: a key can have 256 MiB, and store reads
+would still need the classifier. `orgledger migrate` does only what reading in place cannot: it [converts usage histories](../../bugs/fixed/ledger/format1-invoice-is-quarantined.md), applies
+[an operator's declaration](../../bugs/fixed/operations/format1-entries-hidden.md), and reports. It writes through the holders, since a replica of its own would own keys whose commands it lacks.
+
+The classifier is the package `format1`. The search for erasures of format 1 stays in `requestid` and `key`, which lie below and above that package.

@@ -55,3 +55,7 @@ can therefore use a new state value, and a build without streams will not seal i
 
 The earlier golden files come from the simulator, and their tests use the Java API. They could not notice a change of the
 request hash of an HTTP body, or of a webhook's body. `fleet-1` was written by real processes, and holds their HTTP answers.
+
+## Since 0.3.0
+
+The same check and fence now take every release before 0.2.0 straight to [feature level 3](feature-level.md).

@@ -25,7 +25,7 @@ After a crash, a request for an absent key reads the sealed logs' indexes, for a
 A store read of an absent key costs one LIST, and each member's root and uncached indexes.
 
 The first version trimmed in any fleet. The erasure tester, a model, found that a 0ae465f recoverer with the untrimmed root in its cache then reported `changed after its seal`, and never retired the log.
-`TrimSupport` now asks every live member first, by two message fields that 0ae465f ignores. In a mixed fleet, erasures therefore wait for the retirement. A 0ae465f replica that joins during the
+Release 0.2.0 asked every live member first, by two message fields that 0ae465f ignores. In a mixed fleet, erasures therefore wait for the retirement. A 0ae465f replica that joins during the
 trim's put can still cache the old root. With real processes and that put held, it reported the same error, and its erasure was pending after 45 s. No write was lost,
 and the erasure completed once this release replaced it. No check before the put can exclude such a replica, since the put may land at any later time. The first version also never repeated a trim whose read had failed.
 
@@ -51,7 +51,7 @@ A read that misses a deleted run reads the root again, and 0ae465f parses the ru
 
 No change of this release can make that process retire the log. Its only attempt fails unless the root has the ETag that it cached, or is a tombstone. A trim must change the root,
 whose batches have erased content, and its put can land after the last replica of this release has stopped. A second recoverer of this release would help only while one runs, and was not built.
-`TrimRollbackTest` shows both results with real processes.
+A test with real processes showed both results. Such a replica is [now refused](../operations/feature-level.md), so the question and that test are deleted; only the answer to 0.2.0 remains.
 
 ## Not covered
 

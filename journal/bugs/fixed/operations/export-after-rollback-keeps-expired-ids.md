@@ -20,3 +20,9 @@ If all have the field, the ids keep their answers. Otherwise they are undecided,
 **Cost.** Two bytes in a member object, which 0ae465f and its `fsck` ignore. One LIST for each key with such a run, and a GET of each member, which is cached. After a rollback, a restored expired key is refused for up to three days; 0ae465f applies it.
 
 **Tests.** `ExpiredResultRemovalTest`: `defersReuseOfIdThatExpiredAfterRollback`, `exportsLiveResultOfFleetThatStoppedWhileProvisional` and `expiresExportedIdsOnStoreWithoutClock`.
+
+**Superseded.** A rollback to 0ae465f is [no longer supported](../../../decisions/operations/feature-level.md), so a clock that lags means a stop, and `ClockSupportCheck` and its first test are deleted.
+A run that only the exporter's clock shows as expired is now undecided also on a store without `Date`; it kept its answers there, including those that format 1 had erased.
+
+**No exact fix exists** for an export before the cluster's clock is confirmed. A new run under clocks that are two days ahead, and a run of two days under correct clocks, are the same bytes and readings.
+The first needs its answers, and the second must lose them. Both are exported as undecided, so a retry gets `unavailable`, and nothing leaks or is applied twice.

@@ -14,7 +14,11 @@ If the application wrote such a name on 0ae465f, that value has precedence, and 
 
 **Cost.** Up to two lookups for each meter with a history of format 1. An entry that was deleted while it was hidden appears again.
 
-**Open.** A value that the ledger could have written cannot be told from the ledger's. A format 1 export has no checksum, so an application's command `job.fire` gives the same lines as a ledger job whose name is damaged,
+**Undecidable.** A value that the ledger could have written cannot be told from the ledger's. A format 1 export has no checksum, so an application's command `job.fire` gives the same lines as a ledger job whose name is damaged,
 and a counter `M` the same as damaged meters. Accepting them would import that damage.
 
-**Tests.** `NamespaceModelTest`. `DamagedExportTest.importsFormat1ApplicationWithCommandNamedLikeTheLedgers` is an expected failure.
+So an operator declares it: `--format1-owner application` makes `import` restore every entry as the application's, and `migrate` move every contested name to the application's prefix (`Format1Claim`).
+A wrong declaration would take the ledger's entries for good, so `migrate` refuses it in a cluster that has registered the ledger. `migrate` also lists the entries that 0ae465f may have hidden.
+A flag in `cluster` was rejected on paper: every reader of a key would need it, for ever.
+
+**Tests.** `NamespaceModelTest`. `DamagedExportTest.importsFormat1ApplicationWithCommandNamedLikeTheLedgers` and `MigrateCommandTest`.

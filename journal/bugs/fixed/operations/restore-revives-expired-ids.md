@@ -1,6 +1,6 @@
 # A restore made expired ids match again
 
-Found by the tester of stored data, a model. A regression of [the provisional time](../../open/clock-jump-at-first-upgraded-start.md) that needed no wrong clock.
+Found by the tester of stored data, a model. A regression of [the provisional time](../time/clock-jump-at-first-upgraded-start.md) that needed no wrong clock.
 
 **Symptom.** A quiet organization had keys that were 10 days old. It was upgraded from 0ae465f, exported on that day, and restored. An erasure and a pause that reused those keys got 200 and had no effect.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The object `clock` lagged by those 10 days, as after a stop, and takes up to two days to follow.
 
-**Fix.** At its first reading, a replica checks whether the object's last update is over 24 hours old. If so, and a member lacks `advances_clock`, it restarts the time for 24 hours as [provisional](../../open/clock-jump-at-first-upgraded-start.md).
+**Fix.** At its first reading, a replica checks whether the object's last update is over 24 hours old. If so, and a member lacks `advances_clock`, it restarts the time for 24 hours as [provisional](../time/clock-jump-at-first-upgraded-start.md).
 The reuse then gets `unavailable` for a day, and is applied afterwards. The time for 35 days keeps its lag, which only retains event ids longer.
 
 **Cost.** One LIST and the members' GETs at a start after a day without an update. The limits of a first upgrade during a jump apply to this one too, and to a start in a mixed fleet in the first minutes of a jump.

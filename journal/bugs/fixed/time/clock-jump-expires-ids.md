@@ -26,6 +26,6 @@ The alternatives were compared on paper:
 | A process expires nothing in its first minutes | It protects only against shorter jumps. With 24 hours, a fleet that is deployed daily expires nothing |
 
 **Cost.** One get per replica and about one put per cluster each minute; one new object, and 6 bytes in a head. After a stop of all replicas, ids stay for up to two more windows.
-The first replica that finds no object [at first trusted](../../open/clock-jump-at-first-upgraded-start.md) its clocks. Replicas of `0ae465f` ignore the object and the field, and keep the bug for their keys.
+The first replica that finds no object [at first trusted](clock-jump-at-first-upgraded-start.md) its clocks. Replicas of `0ae465f` ignore the object and the field, and keep the bug for their keys.
 
 **Tests.** `ClusterClockTest`, `ServerClockTest`, `ClockStepScenarioTest.recognizesRetryAfterAllWallClocksJumpAndReturn`.

@@ -1,6 +1,6 @@
 # The provisional time made expired ids match again
 
-Found by the tester of request ids, a model. Both symptoms were regressions of [the provisional time](../../open/clock-jump-at-first-upgraded-start.md), and needed no wrong clock.
+Found by the tester of request ids, a model. Both symptoms were regressions of [the provisional time](clock-jump-at-first-upgraded-start.md), and needed no wrong clock.
 
 **Symptoms**, after an upgrade from 0ae465f:
 

@@ -77,7 +77,7 @@ public record Layout(
   /**
    * Returns the times by which these ids may expire. A provisional time counts only as far as a
    * checkpoint has confirmed it: flush times and timestamps may come from a clock that was ahead.
-   * See journal/bugs/open/clock-jump-at-first-upgraded-start.md.
+   * See journal/bugs/fixed/time/clock-jump-at-first-upgraded-start.md.
    */
   public TimeBounds getConfirmedTime(TimeBounds now) {
     return new TimeBounds(
