@@ -156,20 +156,17 @@ class HandshakeTest {
   @Test
   void rejectsPlaintextThatAProxyInsertsBeforeTls() throws Exception {
     AtomicBoolean isProof = new AtomicBoolean(true);
-    // The start of a frame of three bytes, which the first encrypted bytes would complete.
+    // A frame that the first four encrypted bytes would complete to a well-formed message.
+    byte[] inserted = HexFormat.of().parseHex("00000007ba3e04");
     String proxyAddress =
         receiver.startProxy(
             new CopyOnWriteArrayList<>(),
-            bytes ->
-                isProof.getAndSet(false)
-                    ? bytes.copy().appendInt(0x3).appendByte((byte) 8)
-                    : bytes);
+            bytes -> isProof.getAndSet(false) ? bytes.copy().appendBytes(inserted) : bytes);
 
     sender.sendMessages(proxyAddress, List.of(createMessage(1)));
 
-    // Sooner than the timeout of a stalled frame.
-    assertThat(sender.events.poll(1_500, MILLISECONDS)).isEqualTo(new Failure(proxyAddress, false));
-    assertThat(receiver.events).isEmpty();
+    assertThat(sender.events.take()).isEqualTo(new Failure(proxyAddress, false));
+    assertThat(receiver.events.poll(200, MILLISECONDS)).isNull();
   }
 
   @Test

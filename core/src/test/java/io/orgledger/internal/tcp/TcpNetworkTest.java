@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.TlsSettings;
 import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.harness.FreePorts;
+import io.orgledger.harness.LinkProxies;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.proto.Forward;
@@ -38,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -188,6 +192,35 @@ class TcpNetworkTest {
 
     // A stall of this thread may cause a few.
     assertThat(writeSizes).filteredOn(size -> size == Integer.BYTES).hasSizeLessThan(4);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void carriesOneDirectionWhileALinkProxyHoldsTheOther() throws Exception {
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
+    try (var links = new LinkProxies()) {
+      int port = FreePorts.findPort();
+      links.openPeerProxy("receiver", port, receiver.network.getPort());
+      links.setProcess("sender", ProcessHandle.current());
+      sender.sendMessages("127.0.0.1:" + port, List.of(createOwnershipMessage(1, 2)));
+      receiver.events.take();
+
+      links.holdMessages((from, to) -> to.equals("receiver"));
+      // Longer than the timeout of an unacknowledged write.
+      int messageCount = 12;
+      for (int index = 0; index < messageCount; index++) {
+        receiver.sendMessages(sender.address, List.of(createOwnershipMessage(2, 1)));
+        assertThat(sender.events.take()).isEqualTo(createOwnershipMessage(2, 1));
+        sender.sendMessages("127.0.0.1:" + port, List.of(createOwnershipMessage(1, 2)));
+        assertThat(receiver.events.poll(FrameSocket.TICK_MILLIS, MILLISECONDS)).isNull();
+      }
+      links.restoreLinks();
+
+      for (int index = 0; index < messageCount; index++) {
+        assertThat(receiver.events.take()).isEqualTo(createOwnershipMessage(1, 2));
+      }
+    }
   }
 
   @Test
