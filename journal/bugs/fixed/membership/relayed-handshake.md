@@ -23,4 +23,4 @@ acknowledgements have no MAC; a forged one only keeps a connection open.
 **Test.** `TcpNetworkTest.rejectsFrameThatProxyReplacesAfterRelayingHandshake`, `rejectsFrameThatProxyReplays` and `refusesHandshakeWhoseMacOfferProxyRemoves`.
 `ErasureUpgradeTest` connects processes of both releases, and `TcpProxyTest.holdsWholeFramesWithMacsIfBothSidesOfferThem` covers the proxy.
 
-**Open, with no attempt.** Without a certificate the frames are not encrypted (`encryptsPayloadWithoutCertificate`, an expected failure).
+**Superseded** between replicas by [TLS](../../../decisions/membership/peer-tls.md). The MAC remains for Java clients and for replicas of 0.2.0, and a side that does not offer it is refused. The tests are now in `HandshakeTest`.

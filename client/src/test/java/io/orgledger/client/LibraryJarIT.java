@@ -83,11 +83,15 @@ class LibraryJarIT {
       assertThat(program.call()).isEqualTo("SAVED timeout");
       assertThat(loader.getResource("io/netty/buffer/ByteBuf.class")).isNull();
       assertThat(loader.getResource("com/google/protobuf/ByteString.class")).isNull();
-      Class<?> epoll = loader.loadClass("io.orgledger.shaded.io.netty.channel.epoll.Epoll");
-      assertThat(epoll.getMethod("isAvailable").invoke(null))
-          .isEqualTo(
-              System.getProperty("os.name").equals("Linux")
-                  && System.getProperty("os.arch").equals("amd64"));
+      boolean hasNativeLibraries =
+          System.getProperty("os.name").equals("Linux")
+              && System.getProperty("os.arch").equals("amd64");
+      for (String name : List.of("channel.epoll.Epoll", "handler.ssl.OpenSsl")) {
+        Class<?> library = loader.loadClass("io.orgledger.shaded.io.netty." + name);
+        assertThat(library.getMethod("isAvailable").invoke(null))
+            .as(name)
+            .isEqualTo(hasNativeLibraries);
+      }
     } finally {
       Thread.currentThread().setContextClassLoader(original);
     }
