@@ -48,3 +48,5 @@ overtake the queue, as root puts do.
 Six replicas, 1,000 writes/s for 45 s with `s3-standard` latencies, one rotation, one run: all six had new keys within 153 ms of the
 first, since a refused handshake makes both sides reread the epoch. No write failed, no answer was `unknown` or `unavailable`, no log was
 sealed, and the slowest write took 313 ms. It has not been measured on a large fleet.
+
+The record now also has a certificate, with which peers [use TLS](peer-tls.md).
