@@ -15,12 +15,12 @@ The journal records why the system is as it is: each problem, the options with t
 | Decision | Subject | Status |
 | --- | --- | --- |
 | [commit-path](decisions/commit/commit-path.md) | Commit interval, hedging, spill size and checkpoint period | Current for root commits |
-| [commit-stream](decisions/commit/commit-stream.md) | Replicas share one put through a commit stream | Current |
-| [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
-| [stream-by-default](decisions/commit/stream-by-default.md) | The stream is always on; erasures, refused objects and denied requests under it | Current |
+| [commit-stream](decisions/commit/commit-stream.md) | Replicas share one put through a commit stream | Extended by [stream-by-default](decisions/commit/stream-by-default.md) |
 | [erasure](decisions/commit/erasure.md) | An erasure deletes every copy, and survives crashes | Current |
 | [late-put-after-erasure](decisions/commit/late-put-after-erasure.md) | Placeholders and tombstones keep delayed puts from storing erased content | Current |
 | [log-layout](decisions/commit/log-layout.md) | Runs are written from memory, never read back | Current |
+| [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
+| [stream-by-default](decisions/commit/stream-by-default.md) | The stream is always on; erasures, refused objects and denied requests under it | Current |
 
 ## HTTP
 
@@ -60,7 +60,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [health](decisions/membership/health.md) | A replica gives up its keys if a peer would serve them better | Current |
 | [joining](decisions/membership/joining.md) | Which replicas may join | Current |
 | [partitions-and-overload](decisions/membership/partitions-and-overload.md) | Faster partitions, and no seals under overload | Current |
-| [peer-keys](decisions/membership/peer-keys.md) | Peers authenticate without a secret in the bucket | Current |
+| [peer-keys](decisions/membership/peer-keys.md) | Peers authenticate without a secret in the bucket | Extended by [peer-tls](decisions/membership/peer-tls.md) |
+| [peer-tls](decisions/membership/peer-tls.md) | Peers use TLS with certificates that are pinned through the bucket | Current |
 | [peer-transport](decisions/membership/peer-transport.md) | Peer connections that recover quickly from a partition | Current |
 | [slow-replica](decisions/membership/slow-replica.md) | A replica that is too slow after a mass failure | Its withdrawal of a joiner is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
 
@@ -69,7 +70,8 @@ The journal records why the system is as it is: each problem, the options with t
 | Decision | Subject | Status |
 | --- | --- | --- |
 | [backup-memory](decisions/operations/backup-memory.md) | Exports, imports and fsck are bounded by bytes | Current |
-| [format-upgrade](decisions/operations/format-upgrade.md) | The upgrade to format 2 fences replicas of format 1 | Current |
+| [feature-level](decisions/operations/feature-level.md) | One feature level, and how it rises | Current |
+| [format-upgrade](decisions/operations/format-upgrade.md) | The upgrade to format 2 fences replicas of format 1 | Extended by [feature-level](decisions/operations/feature-level.md) |
 | [hot-key-export](decisions/operations/hot-key-export.md) | Store reads of a key that is checkpointed continuously | Current |
 | [import-format](decisions/operations/import-format.md) | JSON Lines with parts, so that a fragment is detected | Current |
 | [restore](decisions/operations/restore.md) | Manifests, rounds and pauses of a restore | Current |
@@ -83,7 +85,8 @@ The journal records why the system is as it is: each problem, the options with t
 | --- | --- | --- |
 | [crash-recovery](decisions/ownership/crash-recovery.md) | The recoverer sends each key's records with its offer | Current |
 | [crash-takeover](decisions/ownership/crash-takeover.md) | The store round trips of a takeover after a crash | Current |
-| [deleted-head](decisions/ownership/deleted-head.md) | A deleted head is an error, not a new key | Current |
+| [creation-marker](decisions/ownership/creation-marker.md) | A creation marker tells a deleted head from a new key | Current |
+| [deleted-head](decisions/ownership/deleted-head.md) | A deleted head is an error, not a new key | Superseded by [creation-marker](decisions/ownership/creation-marker.md) once all keys are marked |
 | [deploy-latency](decisions/ownership/deploy-latency.md) | The pace of moves on one-core machines | Current |
 | [graceful-stop](decisions/ownership/graceful-stop.md) | A stop that fails no HTTP request | Current |
 | [handoff](decisions/ownership/handoff.md) | CPU, not the protocol, limits a handoff on one core | Its pacing is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
@@ -98,13 +101,14 @@ The journal records why the system is as it is: each problem, the options with t
 | Decision | Subject | Status |
 | --- | --- | --- |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
+| [complete-id-records](decisions/state/complete-id-records.md) | Id records have their round and a submission tag | Current |
 | [id-collisions](decisions/state/id-collisions.md) | Reused request ids are found by checkpoints | Current |
 | [id-expiry](decisions/state/id-expiry.md) | Request ids expire by wall clocks, also on idle keys | Extended by [clocks](decisions/time/clocks.md) |
 | [memory-budget](decisions/state/memory-budget.md) | One memory budget replaces separate limits | Current |
 | [paged-state](decisions/state/paged-state.md) | Head buffer, page size and cache | Current |
 | [request-id-index](decisions/state/request-id-index.md) | Filters and merges of the request-id index | Its age clock is superseded by [id-expiry](decisions/state/id-expiry.md) |
 | [saved-rejections](decisions/state/saved-rejections.md) | A rejection is saved under its request id | Current |
-| [submission-ids](decisions/state/submission-ids.md) | Submission ids tell an internal resend from a caller's retry | Current |
+| [submission-ids](decisions/state/submission-ids.md) | Submission ids tell an internal resend from a caller's retry | Its table in memory is superseded by [complete-id-records](decisions/state/complete-id-records.md) |
 
 ## Store
 
@@ -113,7 +117,9 @@ The journal records why the system is as it is: each problem, the options with t
 | [shard-layout](decisions/store/shard-layout.md) | Each shard records its position | Current |
 | [store-addresses](decisions/store/store-addresses.md) | Requests are spread over the store's IP addresses | Current |
 | [store-concurrency](decisions/store/store-concurrency.md) | A concurrency limit that ignores random throttling | Current |
+| [store-contract](decisions/store/store-contract.md) | Each violation of the store contract gives a named error | Current |
 | [store-limits](decisions/store/store-limits.md) | Commits under S3's request limits | Current |
+| [store-stack](decisions/store/store-stack.md) | One health table, and one HTTP store with dialects | Current |
 
 ## Structure
 
@@ -122,6 +128,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [breadth](decisions/structure/breadth.md) | Features at ten times their size, and a review of replaced checks | Current |
 | [core-structure](decisions/structure/core-structure.md) | The core has layers and no cycles | Continued by [packages](decisions/structure/packages.md) |
 | [manual](decisions/structure/manual.md) | The manual's layout, and where its details went | Current |
+| [node-and-engine](decisions/structure/node-and-engine.md) | The process and its engine are separate classes | Current |
 | [packages](decisions/structure/packages.md) | Packages by job, and test tools under `tools/` | Current |
 | [runtime-threads](decisions/structure/runtime-threads.md) | The threads of a replica | Current |
 
