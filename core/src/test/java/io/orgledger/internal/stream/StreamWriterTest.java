@@ -66,7 +66,7 @@ class StreamWriterTest {
     assertThat(listSlotNumbers()).containsExactly(1L);
     assertThat(isPurged.getAsBoolean()).as("purged while slot 1 has batch 2").isFalse();
     appendBatch(3, /* rootLastBatch= */ 2, /* rootStartSlot= */ 2);
-    isPurged.getAsBoolean();
+    assertThat(isPurged.getAsBoolean()).as("purged before the pin passes the next slot").isFalse();
     appendBatch(4, /* rootLastBatch= */ 3, /* rootStartSlot= */ 3);
 
     assertThat(isPurged.getAsBoolean()).isTrue();
