@@ -1,5 +1,5 @@
 /*
- * Safety model of the rise of the feature level (rule 22), for one key. Two processes have this release, and learn of the rise at any
+ * Safety model of the rise of the feature level (rule 38), for one key. Two processes have this release, and learn of the rise at any
  * later time. The third has release 0.2.0: it read the cluster object before the rise, is never fenced, decodes only frames of
  * version 2, and drops the data that it does not know. As a direct writer or a reader it takes the same steps as in a takeover.
  * Any process may pause between two steps.

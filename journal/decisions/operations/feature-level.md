@@ -21,7 +21,7 @@ The options were compared on paper; only the last was built.
 | Wrap messages of level 3 in a new envelope | The transport chooses connections by the envelope's fields |
 | **Make everything of level 3 undecodable for 0.2.0** | Needs no knowledge of who runs. The fence is then only for availability |
 
-That is safety rule 22:
+That is safety rule 38:
 
 - At level 3, `cluster`, heads, roots and segments have frames of version 3. Release 0.2.0 reports such an object as unreadable, and never overwrites it.
   Pages and runs keep version 2, since only those objects lead to them.

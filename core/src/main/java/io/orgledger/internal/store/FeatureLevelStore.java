@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /**
  * A store with the highest feature level that this process has seen in its cluster. It passes on no
  * frame of a higher version before it has read that level, so a process that has data of a level
- * also writes the frames of that level (safety rule 22).
+ * also writes the frames of that level (safety rule 38).
  */
 public final class FeatureLevelStore extends ForwardingObjectStore {
   private final AtomicReference<FeatureLevel> level;

@@ -7,7 +7,7 @@ import io.orgledger.internal.store.ObjectStore;
 
 /**
  * Spreads the feature level with every peer message, so that no data arrives before its level
- * (safety rule 22). At level 3 release 0.2.0 gets no ownership message, and its gossip is ignored:
+ * (safety rule 38). At level 3 release 0.2.0 gets no ownership message, and its gossip is ignored:
  * it would report every member whose root it cannot decode as damaged.
  */
 public final class FeatureLevelNetwork implements Network {

@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks safety rule 22 at each accepted put: the version of a frame is never above the cluster's
+ * Checks safety rule 38 at each accepted put: the version of a frame is never above the cluster's
  * level, and never below that of the frames whose data it replaces or carries. So a process of an
  * earlier release, which writes version 2, has dropped nothing of level 3.
  */
@@ -49,10 +49,10 @@ public final class FeatureLevelAudit implements SimulatedStore.Observer {
     int previousVersion = previous == null ? 0 : ObjectFormat.getVersion(previous.body());
     int level = ObjectFormat.getVersion(requireNonNull(objects.get(ObjectNames.CLUSTER)).body());
     Violation.check(
-        version <= level, "rule 22: %s has version %d at feature level %d", name, version, level);
+        version <= level, "rule 38: %s has version %d at feature level %d", name, version, level);
     Violation.check(
         version >= previousVersion,
-        "rule 22: version %d of %s replaces version %d",
+        "rule 38: version %d of %s replaces version %d",
         version,
         name,
         previousVersion);
@@ -86,7 +86,7 @@ public final class FeatureLevelAudit implements SimulatedStore.Observer {
         frameVersion >= 3
             || firstVersion == null
             || head.getSnapshot().getBuffer().getLastVersion() < firstVersion,
-        "rule 22: key=%s: a head of version %d carries write %s, which has level 3",
+        "rule 38: key=%s: a head of version %d carries write %s, which has level 3",
         head.getKey(),
         frameVersion,
         firstVersion);

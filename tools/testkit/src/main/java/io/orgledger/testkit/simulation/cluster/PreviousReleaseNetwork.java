@@ -27,7 +27,7 @@ record PreviousReleaseNetwork(Network network) implements Network {
             }
             Violation.check(
                 message.getFeatureLevel() == 0 || message.getSequence() == 0,
-                "rule 22: release 0.2.0 accepts an ownership message of level 3 from %s",
+                "rule 38: release 0.2.0 accepts an ownership message of level 3 from %s",
                 message.getSender().getName());
             listener.onMessage(
                 message.toBuilder().clearLevel3Sequence().clearFeatureLevel().build());
