@@ -4,6 +4,7 @@ import static io.orgledger.internal.format1.ContestedNames.INVOICES;
 import static io.orgledger.internal.format1.ContestedNames.INVOICE_NAME;
 import static io.orgledger.internal.format1.ContestedNames.LAST_INVOICE_NUMBER;
 import static io.orgledger.internal.format1.ContestedNames.METER_COUNT;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.NameRange;
@@ -101,7 +102,9 @@ public final class Format1Entries {
   private static boolean hasAny(
       StoredEntries entries, NameRange range, Predicate<StateEntry> isLedgerEntry) {
     String from = entries.getLedgerName(range.from());
-    return !entries.scan(from, entries.getLedgerName(range.to()), Direction.ASCENDING, 1).isEmpty()
+    return !entries
+            .scan(from, entries.getLedgerName(requireNonNull(range.to())), Direction.ASCENDING, 1)
+            .isEmpty()
         || hasMatch(entries, range, isLedgerEntry);
   }
 
