@@ -71,6 +71,10 @@ class RollingDeployTest {
       RequestId id = RequestId.of("refund-1");
 
       var early = submitToAllKeys(upgraded, id, (key, i) -> Write.of(key, i, REFUND, 3L));
+      assertThat(old.getMetrics().join())
+          .containsEntry(
+              "refused_requests_total{reason=\"unsupported_command\"}",
+              early.stream().filter(result -> !result.isSaved()).count());
       cluster.stop(old);
       var retried = submitToAllKeys(upgraded, id, (key, i) -> Write.of(key, i, REFUND, 3L));
 

@@ -130,7 +130,7 @@ public final class JsonFields {
   }
 
   public boolean getBoolean(String name) {
-    String text = document.getText(getRequired(name));
+    String text = getScalarText(name, "true or false");
     if (!text.equals("true") && !text.equals("false")) {
       throw new InvalidInputException(prefix + name, "be true or false", text);
     }
@@ -176,7 +176,22 @@ public final class JsonFields {
   }
 
   public BigDecimal parseDecimal(String name) {
-    return Decimals.parseDecimal(prefix + name, document.getText(getRequired(name)));
+    return Decimals.parseDecimal(prefix + name, getScalarText(name, "a number"));
+  }
+
+  private String getScalarText(String name, String expected) {
+    int node = getRequired(name);
+    JsonToken token = document.getToken(node);
+    if (token.isStructStart()) {
+      throw new InvalidInputException(
+          "%s%s must be %s, got %s"
+              .formatted(
+                  prefix,
+                  name,
+                  expected,
+                  token == JsonToken.START_ARRAY ? "an array" : "an object"));
+    }
+    return document.getText(node);
   }
 
   private int getRequired(String name) {

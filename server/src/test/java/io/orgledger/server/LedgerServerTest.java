@@ -26,6 +26,8 @@ import java.security.KeyStore;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AutoClose;
@@ -286,6 +288,32 @@ class LedgerServerTest {
             () -> new WebhookSender(URI.create("http://127.0.0.1:1/"), List.of("hunter2")))
         .hasMessageContaining("--webhook-secret")
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void countsNoReadinessProbeAsServerError() {
+    var isUnready = new AtomicBoolean();
+    var wrapper =
+        (Replica)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (proxy, method, arguments) ->
+                    switch (isUnready.get() ? method.getName() : "") {
+                      case "isReady" -> false;
+                      case "getUnreadyReason" -> Optional.of("starting");
+                      default -> method.invoke(cluster.getReplica(0), arguments);
+                    });
+    try (LedgerServer server =
+        LedgerServer.start(wrapper, new ServerSettings(FREE_PORT, null, null, null, null, 1))) {
+      var api = new ApiClient(server);
+      isUnready.set(true);
+      api.sendRequest("GET", "/readyz", "").expectProblem(503, "unavailable");
+      isUnready.set(false);
+
+      assertThat(api.sendRequest("GET", "/metrics", "").response().body())
+          .contains("http_responses_total{status=\"503\"} 0");
+    }
   }
 
   @Test

@@ -22,6 +22,20 @@ class OpenApiDocumentTest {
   }
 
   @Test
+  void eachVersionedOperationHasTheTimeoutParameter() {
+    assertThat(document.get("paths").properties())
+        .filteredOn(path -> path.getKey().startsWith("/v1/"))
+        .isNotEmpty()
+        .allSatisfy(
+            path ->
+                assertThat(path.getValue())
+                    .allSatisfy(
+                        operation ->
+                            assertThat(operation.path("parameters").findValuesAsText("$ref"))
+                                .contains("#/components/parameters/timeout")));
+  }
+
+  @Test
   void unboundedIntegersHave64Bits() {
     checkSchemas(
         document,

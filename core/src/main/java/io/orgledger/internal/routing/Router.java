@@ -3,6 +3,7 @@ package io.orgledger.internal.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -51,6 +52,7 @@ public final class Router {
   private final Metrics.Counter overloadCount;
   private final Metrics.Counter cutOffCount;
   private final Metrics.Counter tooManyKeysCount;
+  private final Metrics.Counter unsupportedCount;
   private List<Call> arrivedCalls = new ArrayList<>();
   private boolean routingScheduled;
 
@@ -74,6 +76,7 @@ public final class Router {
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
     overloadCount = metrics.getCounter("refused_requests_total{reason=\"overloaded\"}");
     tooManyKeysCount = metrics.getCounter("refused_requests_total{reason=\"too_many_keys\"}");
+    unsupportedCount = metrics.getCounter("refused_requests_total{reason=\"unsupported_command\"}");
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
     responder = new CallResponder(scheduler, admission, pending, forwardedCalls, outbox);
 
@@ -438,6 +441,10 @@ public final class Router {
   }
 
   public void completeCall(Call call, Response response) {
+    if (response.getStatus() == Response.Status.STATUS_UNAVAILABLE
+        && response.getErrorCode().equals(ErrorCodes.UNSUPPORTED_COMMAND)) {
+      unsupportedCount.increment();
+    }
     responder.finishCall(call, response, false);
   }
 

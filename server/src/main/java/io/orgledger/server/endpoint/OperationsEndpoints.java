@@ -22,14 +22,16 @@ final class OperationsEndpoints {
 
   static void addRoutes(HttpRouter router, Replica replica) {
     router.addRoute("GET", "/healthz", Access.PUBLIC, exchange -> sendStatus(exchange, "ok"));
-    router.addRoute(
-        "GET",
-        "/readyz",
-        Access.PUBLIC,
-        exchange -> {
-          requireReady(replica);
-          sendStatus(exchange, "ready");
-        });
+    router
+        .addRoute(
+            "GET",
+            "/readyz",
+            Access.PUBLIC,
+            exchange -> {
+              requireReady(replica);
+              sendStatus(exchange, "ready");
+            })
+        .markAsProbe();
     router.addRoute(
         "GET",
         "/v1/members",

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -131,8 +132,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   }
 
   @Override
-  public void onAnswerStarted(int status) {
-    dispatcher.countAnswer(status);
+  public void onAnswerStarted(HttpRequest request, int status) {
+    dispatcher.countAnswer(request, status);
   }
 
   @Override

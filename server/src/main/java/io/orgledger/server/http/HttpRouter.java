@@ -72,6 +72,13 @@ public final class HttpRouter {
     return statusCounts;
   }
 
+  boolean isProbePath(String path) {
+    Resource resource = literalResources.get(path);
+    return resource != null
+        && resource.bindingsByMethod().values().stream()
+            .allMatch(binding -> binding.route().isProbe());
+  }
+
   /** Finds the route of {@code exchange} and sets its path parameters. */
   Binding findRoute(Exchange exchange, String method, String path) {
     Resource resource = literalResources.get(path);

@@ -37,8 +37,10 @@ public final class RequestDispatcher {
     return accessControl.isAuthenticated(request);
   }
 
-  void countAnswer(int status) {
-    router.getStatusCounts().incrementCount(status);
+  void countAnswer(HttpRequest request, int status) {
+    if (status != 503 || !router.isProbePath(HttpUtils.parsePath(request.uri()))) {
+      router.getStatusCounts().incrementCount(status);
+    }
   }
 
   /** Accepts or refuses a request whose headers have arrived. */

@@ -38,7 +38,7 @@ final class ResponseWriter {
     /** Returns whether the connection accepts another request after this answer. */
     boolean mayKeepAlive();
 
-    void onAnswerStarted(int status);
+    void onAnswerStarted(HttpRequest request, int status);
 
     void onBytesSent(int byteCount);
 
@@ -76,7 +76,7 @@ final class ResponseWriter {
 
   /** Starts the answer to {@code request}. Without a {@code Content-Length}, it is streamed. */
   void beginAnswer(HttpRequest request, int status, HttpHeaders headers) {
-    listener.onAnswerStarted(status);
+    listener.onAnswerStarted(request, status);
     boolean isVersion10 = !request.protocolVersion().isKeepAliveDefault();
     boolean isStreamed = !headers.contains(HttpHeaderNames.CONTENT_LENGTH);
     keepsAlive =

@@ -19,6 +19,7 @@ public final class Route {
 
   private final Set<String> parameterNames = new TreeSet<>(Set.of(TIMEOUT_PARAMETER));
   private boolean bodyAllowed;
+  private boolean isProbe;
 
   Route(Access access) {
     this.access = access;
@@ -34,6 +35,15 @@ public final class Route {
   public Route allowBody() {
     bodyAllowed = true;
     return this;
+  }
+
+  /** Keeps the status 503 of this route, which is an answer and no failure, out of the metrics. */
+  public void markAsProbe() {
+    isProbe = true;
+  }
+
+  boolean isProbe() {
+    return isProbe;
   }
 
   public Set<String> getParameterNames() {

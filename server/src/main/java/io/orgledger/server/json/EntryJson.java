@@ -55,19 +55,19 @@ public final class EntryJson {
   }
 
   private static EntryOperation.Builder parseOperation(JsonFields fields) {
-    EntryOperation.Builder operation =
-        EntryOperation.newBuilder().setName(fields.getIdentifier("name"));
-    return switch (fields.getText("type")) {
+    EntryOperation.Builder operation = EntryOperation.newBuilder();
+    switch (fields.getText("type")) {
       case "put" ->
           operation.setPutJson(fields.allowOnly("type", "name", "value").getJson("value"));
       case "delete" -> {
         fields.allowOnly("type", "name");
-        yield operation.setDelete(true);
+        operation.setDelete(true);
       }
       case "add" ->
           operation.setAdd(parseAddition(fields.allowOnly("type", "name", "amount", "min", "max")));
       default -> throw fields.newChoiceError("type", "put, delete or add");
-    };
+    }
+    return operation.setName(fields.getIdentifier("name"));
   }
 
   private static Addition.Builder parseAddition(JsonFields fields) {
