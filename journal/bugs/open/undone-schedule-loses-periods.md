@@ -11,10 +11,10 @@ So it was with a `run_at` or two hourly schedules in between, and in a restore t
 
 **Cost.** Each invoice run of a job with moved runs parses up to 20 former schedules.
 
-**What remains.** The runs still have other periods. So a restore that does not recreate their invoices gives them other webhook ids, and a further move separates a run from its advance invoice.
+**What remains.** The runs still have other periods. So a restore that does not recreate their invoices gives them other webhook ids. A further move also separated a run from its advance invoice, which [stored claims](../../decisions/ledger/run-claims.md) fixed; they replaced the run's search of former schedules.
 
 **Failed attempt.** An edit back took the mapping that its schedule had. That fixed both, but broke a restore that works: if the undone schedule has run, the next period can precede the last one.
 It is then replaced by the millisecond after that, which a restore cannot derive (`JobUndoTest.repeatsWebhookIdsInRestoreIfUndoneScheduleHasRun`).
 By argument, the mapping cannot depend on whether a run came between the edits, since a restore repeats them without it.
 
-**Test.** `JobUndoTest`. `repeatsWebhookIdsOfDueRunsAfterUndoneSchedule` and `keepsAdvanceInvoiceIfRunMovesAgainAfterUndoneSchedule` are expected failures
+**Test.** `JobUndoTest`. `repeatsWebhookIdsOfDueRunsAfterUndoneSchedule` is an expected failure

@@ -21,3 +21,5 @@ Found by a tester of the period ids, a model, on real processes. The case was re
 but does not name the cause: 0ae465f prints the unknown status as `nized`, and quotes no stored text in that check.
 
 **Test.** `JobInvoiceTest.repeatsWebhookIdOfCollectionThatOldHolderWasAskedFor`, `JobPeriodPropertyTest`, and `JobRollbackTest` with both releases
+
+**Superseded.** Holders of 0ae465f no longer join, so the guards against them and their tests are deleted. Invoices follow their runs as [stored claims](../../../decisions/ledger/run-claims.md).

@@ -12,3 +12,5 @@ It writes only the index, because a `period_id` would change the webhook ids of 
 **Cost.** Such an edit scans the job's next 100 invoice ids, within two years of its next run. An invoice beyond those is not adopted.
 
 **Test.** `JobInvoiceTest.movesInvoiceThatOldHolderCreatedWithItsRun`
+
+**Superseded.** Holders of 0ae465f no longer join, so the guards against them and their tests are deleted. Invoices follow their runs as [stored claims](../../../decisions/ledger/run-claims.md).

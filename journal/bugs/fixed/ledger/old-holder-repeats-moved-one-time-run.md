@@ -10,3 +10,5 @@ The first version lacked the latter, and a tester of the fix, a model, showed th
 **Cost.** In a mixed fleet or after a rollback, that run waits for an upgraded holder.
 
 **Test.** `JobRollbackTest`, with real processes of both releases.
+
+**Superseded.** Holders of 0ae465f no longer join, so the guards against them and their tests are deleted. Invoices follow their runs as [stored claims](../../../decisions/ledger/run-claims.md).

@@ -15,3 +15,5 @@ collection count gave the old holder unused ids, which [caused a second charge](
 **Cost.** A job with moved runs waits on an old holder, and after a rollback needs another id. That holder shows the altered `cron`.
 
 **Test.** `JobRollbackTest`, with processes of both releases
+
+**Superseded.** Holders of 0ae465f no longer join, so the guards against them and their tests are deleted. Invoices follow their runs as [stored claims](../../../decisions/ledger/run-claims.md).

@@ -12,3 +12,5 @@ its index. This release gave the invoice to the first of the two runs, and bille
 **Cost.** Reverting an edit no longer makes the job usable on 0ae465f.
 
 **Test.** `JobInvoiceTest.billsEachPeriodAfterRevertedEditAndRollback`, `JobPeriodPropertyTest`, and `JobRollbackTest` with both releases
+
+**Superseded.** Holders of 0ae465f no longer join, so the guards against them and their tests are deleted. Invoices follow their runs as [stored claims](../../../decisions/ledger/run-claims.md).

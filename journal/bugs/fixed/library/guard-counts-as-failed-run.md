@@ -11,3 +11,5 @@ Found by a tester of the period ids, a model, on real processes. The case was re
 **Cost.** If the run had failed before the refusal, a `PUT` repairs it only after its next attempt.
 
 **Test.** `JobInvoiceTest.keepsActionOfDueRunThatOldHolderRefused`, `JobPeriodPropertyTest`, and `JobRollbackTest` with both releases
+
+**Superseded.** Holders of 0ae465f no longer join, so the guards against them and their tests are deleted. Invoices follow their runs as [stored claims](../../../decisions/ledger/run-claims.md).

@@ -92,7 +92,10 @@ final class ClaimDerivation {
       return Optional.empty();
     }
     List<RunPosition> positions = new ArrayList<>();
-    periods.stream().distinct().map(resolver::listFormerPositions).forEach(positions::addAll);
+    // Searching the former schedules takes most of a derivation's time.
+    if (periods.stream().allMatch(time -> resolver.getRuns().findByPeriod(time).isEmpty())) {
+      periods.stream().distinct().map(resolver::listFormerPositions).forEach(positions::addAll);
+    }
     parseTime(invoice.getId())
         .ifPresent(
             time -> {
