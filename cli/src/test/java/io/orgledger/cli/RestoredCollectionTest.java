@@ -106,13 +106,17 @@ class RestoredCollectionTest {
     waitUntilPaid(source, "x");
 
     // The query only makes the idempotency key differ.
-    target.requestJson("POST", ORG + "/invoices?timeout_ms=9000", "{'id':'y','currency':'USD'}");
+    long otherNumber =
+        target
+            .requestJson("POST", ORG + "/invoices?timeout_ms=9000", "{'id':'y','currency':'USD'}")
+            .get("number")
+            .asLong();
     assertThat(
             target
                 .requestJson("POST", ORG + "/invoices", INVOICE.formatted(true))
                 .get("number")
-                .asInt())
-        .isEqualTo(2);
+                .asLong())
+        .isEqualTo(otherNumber + 1);
     target.requestJson("PUT", ORG + "/jobs/j", job.formatted(2));
 
     waitUntilPaid(target, "x");

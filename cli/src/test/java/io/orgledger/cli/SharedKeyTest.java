@@ -114,7 +114,9 @@ class SharedKeyTest {
   void startReplica() throws IOException {
     deployment = new TestDeployment(directory);
     expectJson(
-        0, deployment.runCommand("import", "--json", DamagedExportTest.FORMAT_1_EXPORT.toString()));
+        0,
+        deployment.runCommand(
+            "import", "--json", "--final-export", DamagedExportTest.FORMAT_1_EXPORT.toString()));
     replica =
         Replica.newBuilder()
             .setStore(deployment.getLocation())
@@ -247,7 +249,8 @@ class SharedKeyTest {
     assertThat(deployment.runCommand("export", file.toString()).exitCode()).isZero();
 
     try (var restored = new TestDeployment(directory.resolve("restored"))) {
-      assertThat(restored.runCommand("import", file.toString()).exitCode()).isZero();
+      assertThat(restored.runCommand("import", "--final-export", file.toString()).exitCode())
+          .isZero();
       restored.startReplica();
       restored.sendRequest("POST", "/v1/orgs/alone/resume", "");
       waitUntil(

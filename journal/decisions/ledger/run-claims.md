@@ -1,0 +1,29 @@
+# Stored run claims
+
+**Problem.** A caller's invoice `JOB-TIME` replaces a run. Each run searched for that invoice by its period, its id and 20 former schedules.
+An edit to a schedule without corresponding runs resets the periods, so `0 9`, `0 8`, `0 10,15`, `0 8` and `0 7` on the first of the month lost the invoice and charged that month twice, without any fault.
+Earlier bugs had the same cause, and each had added one more search.
+
+**Decision.** The id is resolved once (`RunResolver`), and the result is stored as a `RunClaim` under the run's scheduled time. An edit moves the claims (`ClaimEdit`), and a run does one lookup. Period ids, and so webhook ids, are unchanged.
+
+| Option | Verdict |
+| --- | --- |
+| An edit back restores the period mapping | [Tried earlier](../../bugs/open/undone-schedule-loses-periods.md): breaks a restore |
+| Key a claim by its period | Periods are not unique among pending runs, since a reset can repeat one. Scheduled times are |
+| A claim without a run keeps only its last time | `0 5`, `0 9`, `0 3,15`, `0 5` leaves it at 09:00, which the old search handled |
+| Move claims by the job's own mapping | A reset makes the period of one run the time of another |
+| A list in the job's entry | Each run and invoice rewrites all claims, and a restore can create thousands |
+| **One entry for each claim, with its last 20 positions** | Chosen |
+
+The rejected options were decided by these arguments, and not built.
+
+**Below feature level 3** a holder of 0.2.0 may edit the job, so nothing is stored: `ClaimDerivation` computes the claims from the invoices at each use. The same derivation resolves each job once at level 3, which also covers invoices that precede their job.
+Its cost grows with the invoices of pending runs. My first version searched the former schedules for each of them, and a property test that catches up many recreated invoices had not ended after 4 minutes. Now only invoices whose period has no run are searched.
+
+**Wrong guess.** The design expected to delete 250 lines. The packages for jobs and invoices grew by about 650. `former_schedules` and `run_moves` must stay, since the manual lets a new invoice name a former time, and the derivation is needed until every job has been used at level 3.
+
+**Found by the tests.** The model test found, at seed 287, that the time of a claimed due run was accepted again, since the new schedule gave that time another period. An existing test found that a recreated invoice must also find a due run through a former schedule.
+
+**What remains.** After an undone schedule the runs still have other periods, so a restore must recreate their invoices. Below level 3 the model test leaves out unrelated schedules, so only `RunClaimTest` and the example above cover them there.
+
+**Test.** `RunClaimPropertyTest` (300 seeds of 40 steps at each of three upgrade times), `RunClaimTest`, `JobUndoTest`
