@@ -177,9 +177,10 @@ class RollingUpgradeTest {
 
   private void startLoadOnPreviousRelease() throws Exception {
     fixture.receiver.acceptAll();
-    for (int count = 0; count < 3; count++) {
-      addReplica(PREVIOUS);
-    }
+    // The commit stream was an option of that release.
+    addReplica(PREVIOUS, "--commit-stream");
+    addReplica(PREVIOUS);
+    addReplica(PREVIOUS, "--commit-stream");
     load.start();
     load.waitForWrites();
   }
