@@ -4,6 +4,7 @@ import static io.orgledger.ledger.invoice.InvoicePeriods.PERIOD_SUFFIX;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +31,9 @@ record JobInvoiceId(String jobId, Instant time, boolean hasPeriodSuffix) {
       return Optional.of(Instant.parse(matcher.group(2)))
           // Runs have whole milliseconds.
           .filter(
-              time -> time.toString().equals(matcher.group(2)) && time.getNano() % 1_000_000 == 0)
+              time ->
+                  time.toString().equals(matcher.group(2))
+                      && time.equals(time.truncatedTo(ChronoUnit.MILLIS)))
           .map(time -> new JobInvoiceId(matcher.group(1), time, !matcher.group(3).isEmpty()));
     } catch (DateTimeParseException e) {
       return Optional.empty();

@@ -148,12 +148,17 @@ final class KeyHistory {
     return savedErasureVersion;
   }
 
+  /** Returns whether an erasure has run after {@code version}, up to {@code savedVersion}. */
+  boolean isErased(long version, long savedVersion) {
+    return executionsByDigest.values().stream()
+        .anyMatch(
+            node -> node.isErasure() && node.version > version && node.version <= savedVersion);
+  }
+
   /** Checks the answer that {@code action} has {@code version}, whose result is erased. */
   void addErasedAnswer(Action action, boolean rejected, long version, long savedVersion) {
     check(
-        executionsByDigest.values().stream()
-            .anyMatch(
-                node -> node.isErasure() && node.version > version && node.version <= savedVersion),
+        isErased(version, savedVersion),
         "erasure: key=%s: the result of version %d is erased, but no erasure up to version %d is",
         key,
         version,

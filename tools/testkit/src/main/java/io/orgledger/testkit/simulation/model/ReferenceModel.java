@@ -77,7 +77,8 @@ public final class ReferenceModel {
                       || response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW);
               case STATUS_DUPLICATE ->
                   response.getErrorCode().equals(ErrorCodes.ERASED)
-                      && response.getVersion() < getSavedErasureVersion(key);
+                      && getHistory(key)
+                          .isErased(response.getVersion(), audit.getSavedVersion(key));
               case STATUS_UNAVAILABLE, STATUS_UNKNOWN -> true;
               default -> false;
             },
