@@ -40,6 +40,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [late-events](decisions/ledger/late-events.md) | Old id runs are partitioned by timestamp | Current |
 | [ledger-namespace](decisions/ledger/ledger-namespace.md) | The ledger's entries have their own namespace | Current |
 | [ledger-usage-layout](decisions/ledger/ledger-usage-layout.md) | How meters and quarter hours are stored | Current |
+| [restored-invoice-numbers](decisions/ledger/restored-invoice-numbers.md) | Invoice numbers after a restore | Current |
+| [run-claims](decisions/ledger/run-claims.md) | Stored run claims | Current |
 | [void-and-period-end](decisions/ledger/void-and-period-end.md) | A void returns usage, and a period ends at an exact time | Current |
 
 ## Library

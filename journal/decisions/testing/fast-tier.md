@@ -22,5 +22,6 @@ All runs were single, with four forks and `-XX:TieredStopAtLevel=1`, from a tree
 | None | 724 s |
 | The 98 that took 5.6 s or more, except the checks of the package structure | 121 s |
 | Nine more that took over 5 s in that run | 105 s, for 1,636 tests |
+| The tests of release 0.3.0, with eleven more, while all 32 cores were busy | 120 s, for 1,671 tests |
 
 The tier omits the simulator's random seeds and most fault scenarios, so a change to the protocol still needs `./orgledger simulate`. Nothing enforces the tag, because a limit on wall time would fail on a busy machine.

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A replay of more items than one step or one chunk has. */
+@Tag("slow")
 class LargeReplayTest {
   private final StateFixture fixture = new StateFixture(1, StateSettings.DEFAULT);
   private final NavigableMap<String, ByteString> expectedEntries = new TreeMap<>(EntryNames.ORDER);

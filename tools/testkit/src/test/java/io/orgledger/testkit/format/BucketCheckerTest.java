@@ -32,11 +32,13 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the golden bucket, and checks what fsck reports and deletes. */
+@Tag("slow")
 class BucketCheckerTest {
   private static final String KEY = "acme";
   private static final String HEAD = ObjectNames.getHeadName(KEY);

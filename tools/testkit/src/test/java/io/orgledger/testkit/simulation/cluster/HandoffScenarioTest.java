@@ -18,11 +18,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys move between replicas, with the production settings. */
+@Tag("slow")
 class HandoffScenarioTest {
   private static final Duration CRASH_TARGET = Duration.ofMillis(750);
 

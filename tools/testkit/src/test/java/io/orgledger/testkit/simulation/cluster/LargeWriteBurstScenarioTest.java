@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The soak test's latency bound, beside bursts of 12 MB that are spread over many keys. */
+@Tag("slow")
 class LargeWriteBurstScenarioTest {
   private static final int BURST_BYTES = 12_000_000;
 

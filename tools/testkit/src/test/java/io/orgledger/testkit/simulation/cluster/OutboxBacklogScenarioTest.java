@@ -12,9 +12,11 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Outbox backlogs on pages of 109 bytes, against the job timeout of random seeds. */
+@Tag("slow")
 class OutboxBacklogScenarioTest {
   private static final int ENTRY_COUNT = 120;
 

@@ -6,12 +6,14 @@ import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Three replicas, which without limits and with root commits alone send about 70 puts and 1.3 MB a
  * second.
  */
+@Tag("slow")
 class LimitedStoreTest {
   private static final Duration DURATION = Duration.ofSeconds(30);
 
