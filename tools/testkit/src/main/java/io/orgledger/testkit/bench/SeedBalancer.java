@@ -1,5 +1,6 @@
 package io.orgledger.testkit.bench;
 
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,12 +32,13 @@ final class SeedBalancer implements AutoCloseable {
 
   SeedBalancer(AddressSource addresses) throws IOException {
     this.addresses = addresses;
-    server = new ServerSocket(0, ACCEPT_BACKLOG, InetAddress.getByName("127.0.0.1"));
+    server = new ServerSocket(0, ACCEPT_BACKLOG, InetAddress.getLoopbackAddress());
     threads.execute(this::acceptConnections);
   }
 
   String getAddress() {
-    return "127.0.0.1:" + server.getLocalPort();
+    return NetUtil.toSocketAddressString(
+        server.getInetAddress().getHostAddress(), server.getLocalPort());
   }
 
   /** Refuses further connections. The open ones end when either side closes them. */
