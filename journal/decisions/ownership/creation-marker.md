@@ -42,3 +42,12 @@ I had expected the marker to cost only latency. It doubles the requests of a new
 
 A bucket at level 2 has no markers, and its export, store reads, import and takeovers are documented to detect a deleted head that a log lists. So `ListingSearch` and the log pass of `MissingHeadSearch` stay,
 and run only until every key has a marker. The import's own search is deleted. On such a bucket it now uses `ListingSearch`, with one LIST for each new key in place of one for each batch.
+
+## Import
+
+10,000 small organizations into an empty bucket with the latency `s3-standard`, alternately, while a build shared the cores: 10.2, 9.5 and 11.5 s before; 11.4, 12.0 and 13.1 s with markers.
+The later build also has other changes. The latency of a first write and the benchmark's preload were not measured.
+
+## A checkpoint that meets the deletion
+
+The new simulator fault showed that a holder took an absent head for a takeover, and stayed in its checkpoint even after the head was restored. It now repeats the same put every 5 s.

@@ -27,3 +27,19 @@ once in 33 days with 32 bits, and happens once in 23 years with 40. Dropping the
 The table of a key therefore stops changing, and is empty for a new key. An import counts as such a round, so that an imported id without a round keeps one answer.
 
 **Cost at level 2.** There the tag is only in the holder's buffer. A resend that follows the flush of its id, or the unload of its key, is a `duplicate`, which the deleted set prevented for 600,000 writes. This lasts for a rolling upgrade.
+
+## Measurements
+
+Encoded bytes for each id with a timestamp, from synthetic records at version 100,000. A page's filter adds 2.25 in both encodings.
+
+| Block | Before | After |
+| --- | --- | --- |
+| Page: 6,480 ids of one day | 32.0 | 32.5 |
+| Page: 65,536 ids of one day | 32.0 | 33.0 |
+| Page: a key at 50,000 writes/s | 32.0 | 30.9 |
+| Log record with one id | 34 | 38; 44 for an imported key's round |
+| Log record with 50 ids | 32.1 | 28.3 |
+
+The heap was computed, not measured: 12 more bytes for each id in a buffer or a cached block, unchanged filters, and up to 8 MiB less for the deleted set.
+
+`ExecutionBenchmark`, second `submitAll` pass, alternately on four cores of a busy machine: 3.84, 3.99 and 3.51 µs of CPU per write before; 3.07, 3.50 and 4.66 after. The difference is within the noise.

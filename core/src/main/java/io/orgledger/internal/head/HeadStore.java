@@ -12,6 +12,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -90,15 +91,41 @@ public final class HeadStore {
     return true;
   }
 
-  /** Replaces the snapshot of {@code current} by one whose writes are saved (rule 6). */
+  /**
+   * Replaces the snapshot of {@code current} by one whose writes are saved (rule 6).
+   *
+   * @param onDeleted runs in place of {@code callback} if the head is absent, and gets the action
+   *     that repeats the same put
+   */
   public PendingSwap saveCheckpoint(
-      HeadMetadata current, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
+      HeadMetadata current,
+      Snapshot snapshot,
+      Consumer<@Nullable StoredHead> callback,
+      Consumer<Supplier<PendingSwap>> onDeleted) {
     Head head = current.createHead(snapshot);
-    return putHead(
+    return putCheckpoint(
         head.toBuilder().setPutCount(head.getPutCount() + 1).build(),
         current.getEtag(),
+        callback,
+        onDeleted);
+  }
+
+  private PendingSwap putCheckpoint(
+      Head head,
+      String previousEtag,
+      Consumer<@Nullable StoredHead> callback,
+      Consumer<Supplier<PendingSwap>> onDeleted) {
+    return swapHead(
+        head,
+        previousEtag,
         0,
-        callback);
+        result -> {
+          if (result instanceof StoreClient.Superseded superseded && superseded.current() == null) {
+            onDeleted.accept(() -> putCheckpoint(head, previousEtag, callback, onDeleted));
+          } else {
+            callback.accept(toStoredHead(head, result));
+          }
+        });
   }
 
   /** Replaces an absent or vacant key. The new head names no log, so its round has ended. */
@@ -122,15 +149,26 @@ public final class HeadStore {
       @Nullable String previousEtag,
       long hedgeDelayNanos,
       Consumer<@Nullable StoredHead> callback) {
+    return swapHead(
+        head, previousEtag, hedgeDelayNanos, result -> callback.accept(toStoredHead(head, result)));
+  }
+
+  private PendingSwap swapHead(
+      Head head,
+      @Nullable String previousEtag,
+      long hedgeDelayNanos,
+      Consumer<StoreClient.SwapResult> callback) {
     return store.compareAndSwap(
         ObjectNames.getHeadName(head.getKey()),
         ObjectFormat.HEAD.encode(head, store.getFeatureLevel()),
         previousEtag,
         hedgeDelayNanos,
-        result ->
-            callback.accept(
-                result instanceof StoreClient.Swapped swapped
-                    ? new StoredHead(head, swapped.etag())
-                    : null));
+        callback);
+  }
+
+  private static @Nullable StoredHead toStoredHead(Head head, StoreClient.SwapResult result) {
+    return result instanceof StoreClient.Swapped swapped
+        ? new StoredHead(head, swapped.etag())
+        : null;
   }
 }

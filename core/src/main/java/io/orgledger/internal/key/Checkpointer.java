@@ -9,6 +9,7 @@ import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.CreationMarkers;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogWriter;
@@ -16,6 +17,7 @@ import io.orgledger.internal.page.Checkpoint;
 import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient.PendingSwap;
 import io.orgledger.internal.time.ClusterClock;
 import java.time.Duration;
 import java.util.Collection;
@@ -375,7 +377,17 @@ final class Checkpointer {
                         corruption.reportCorruption(
                             "object " + headName + ": changed during its round"));
               }
-            });
+            },
+            retry -> waitForRestoredHead(held, retry));
+  }
+
+  /** The key stays in its checkpoint, and its log keeps the records, until the head is restored. */
+  private void waitForRestoredHead(HeldKey held, Supplier<PendingSwap> retry) {
+    held.headPut = null;
+    permits.removeCheckpoint(held);
+    corruption.reportCorruption(CreationMarkers.describeDeletedHead(held.getKey()));
+    scheduler.schedule(
+        FAILURE_PAUSE_NANOS, log.getLifetime().bindTask(() -> held.headPut = retry.get()));
   }
 
   /** {@code corruptionReason} is null if the pages were abandoned. */

@@ -139,6 +139,22 @@ class CreationMarkerScenarioTest {
     assertThat(methods).containsExactly(Method.GET);
   }
 
+  @Test
+  void finishesCheckpointOnceDeletedHeadIsRestored() {
+    Scenario tiny = new Scenario(ClusterSettings.TINY);
+    SimulatedReplica a = tiny.startReplica("a");
+    tiny.saveWrites(a, 1);
+    tiny.waitForCheckpoint();
+    var head = tiny.store.getObjects().remove(HEAD_NAME);
+    tiny.saveWrites(a, 1);
+    tiny.waitUntil(() -> a.getMetric("corrupt_objects_total") > 0);
+
+    tiny.store.getObjects().put(HEAD_NAME, head);
+
+    tiny.world.runFor(Duration.ofMinutes(1));
+    assertThat(tiny.getHead().getSnapshot().getBuffer().getLastVersion()).isEqualTo(2);
+  }
+
   private void releaseVacantKey(SimulatedReplica replica) {
     scenario.sendWrite(replica, scenario.cluster.createWrite(KEY, Action.Kind.ADD, 0, -30, true));
     scenario.waitUntil(() -> scenario.getHead().getLogId() == 0);
