@@ -1,7 +1,6 @@
 package io.orgledger.ledger.usage;
 
 import static io.orgledger.ledger.usage.DayIndex.QUARTER_HOURS_PER_DAY;
-import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
@@ -12,9 +11,7 @@ import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.BinaryReader;
 import io.orgledger.ledger.value.Timestamps;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,36 +40,16 @@ final class Format1History {
     return !view.scan(NameRange.ofPrefix(EntryNames.FORMAT_1_HISTORY_PREFIX), 1).isEmpty();
   }
 
-  /**
-   * Moves up to {@code limit} entries of the organization to the {@link MeterHistory}, and returns
-   * whether any remain.
-   */
-  static boolean convertEntries(Transaction transaction, int limit) {
-    Map<String, List<Entry>> entriesByMeter = new LinkedHashMap<>();
-    for (Entry entry :
-        transaction.scan(NameRange.ofPrefix(EntryNames.FORMAT_1_HISTORY_PREFIX), limit)) {
-      entriesByMeter
-          .computeIfAbsent(
-              EntryNames.parseFormat1HistoryMeter(entry.name()), meter -> new ArrayList<>())
-          .add(entry);
-    }
-    entriesByMeter.forEach(
-        (meter, entries) -> new Format1History(transaction, meter).convert(entries));
-    return hasEntries(transaction);
-  }
-
-  private void convert(List<Entry> entries) {
+  /** Deletes {@code entries} of this meter, and returns their unbilled slots. */
+  List<Slot> removeEntries(List<Entry> entries) {
     Long billedMillis = findBilledMillis();
     List<Slot> slots = new ArrayList<>();
     for (Entry entry : entries) {
       slots.addAll(decodeUnbilled(entry, billedMillis));
       transaction.delete(entry.name());
     }
-    if (!slots.isEmpty()) {
-      byte[] stored = requireNonNull(transaction.get(EntryNames.ofMeter(meter)));
-      new MeterHistory(transaction, meter).addSlots(slots, MeterEntry.decode(stored));
-    }
     deleteBilled(1);
+    return slots;
   }
 
   /**
