@@ -67,7 +67,9 @@ final class CheckpointPermits {
   }
 
   private void releasePermit(HeldKey held) {
-    bytesByPermitHolder.remove(held);
-    limiter.finishTask();
+    // A checkpoint that waits for a deleted head has already released its permit.
+    if (bytesByPermitHolder.remove(held) != null) {
+      limiter.finishTask();
+    }
   }
 }
