@@ -58,7 +58,7 @@ fi
 exit_code=0
 "$root/benchmarks/bench.sh" "${flags[@]}" --json-file "$report_file" "$@" >&2 || exit_code=$?
 
-# The first_second figures are those of the failed replicas' keys.
+# The first_second figures are those of the failed replicas' keys, and other_keys has the rest.
 jq -r --arg case_name "$case_name" '
   def format_line(name):
     with_entries(select(.value != null)) | select(length > 0)
@@ -70,6 +70,8 @@ jq -r --arg case_name "$case_name" '
     small_key_p50: .small_key.p50, large_key_p50: .large_key.p50} | format_line("latency_ms")),
   (.faults[] | select(.name != "deploy") | .first_second_ms // {} | {count, p50, p99, max}
     | format_line("first_second_ms")),
+  (.faults[] | select(.name != "deploy") | .other_keys_first_second_ms // {} | {count, p50, p99, max}
+    | format_line("other_keys_ms")),
   ((.replicas | {peak_heap_after_gc_mb, max_start_ms, max_drain_ms})
     + {server_cores: .cpu.server_cores} | format_line("replicas")),
   ({dollars_per_million_writes: .store.dollars_per_million_writes,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.orgledger.cli.Flags;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.bench.Deployment;
+import io.orgledger.testkit.bench.FaultTarget;
 import io.orgledger.testkit.bench.JobLoad;
 import io.orgledger.testkit.bench.KeyGroups;
 import io.orgledger.testkit.bench.KeyHistory;
@@ -199,6 +200,10 @@ public final class BenchCommand implements Callable<Integer> {
     Flags.checkReplicaUrls(spec, replicaUrls);
     Scenario scenario = workload.scenario;
     int minimumCount = scenario.getMinimumReplicaCount();
+    Flags.checkUsage(
+        spec,
+        workload.faultTarget == FaultTarget.ANY || replicaUrls.isEmpty(),
+        "--fault-target excludes --replica-url");
     Flags.checkUsage(
         spec,
         (replicaUrls.isEmpty() ? cluster.replicaCount : 0) >= minimumCount,

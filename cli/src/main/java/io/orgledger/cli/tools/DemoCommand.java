@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.cli.Flags;
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.bench.FaultPlan;
+import io.orgledger.testkit.bench.FaultTarget;
 import io.orgledger.testkit.bench.LoadRun;
 import io.orgledger.testkit.bench.Report;
 import io.orgledger.testkit.bench.RunResult;
@@ -48,7 +49,8 @@ public final class DemoCommand implements Callable<Integer> {
           Scenario.KILL_AND_PAUSE,
           Duration.ofSeconds(2),
           Duration.ofSeconds(5),
-          /* faultyCount= */ 1);
+          /* faultyCount= */ 1,
+          FaultTarget.ANY);
 
   @Mixin ClusterOptions cluster;
   @Spec CommandSpec spec;

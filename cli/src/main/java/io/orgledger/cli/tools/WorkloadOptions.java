@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.orgledger.cli.Flags;
 import io.orgledger.cli.Flags.SecondsConverter;
 import io.orgledger.testkit.bench.FaultPlan;
+import io.orgledger.testkit.bench.FaultTarget;
 import io.orgledger.testkit.bench.LoadRun;
 import io.orgledger.testkit.bench.Scenario;
 import io.orgledger.testkit.load.Workload;
@@ -120,6 +121,15 @@ public final class WorkloadOptions {
       description = "Replicas that are killed or cut off. Default: 1, or as the scenario says.")
   @Nullable Integer faultyCount;
 
+  @Option(
+      names = "--fault-target",
+      defaultValue = "any",
+      paramLabel = "KIND",
+      description =
+          "Which replicas are killed, paused or cut off first: any, writer (of a commit stream) or"
+              + " non-writer. Default: ${DEFAULT-VALUE}.")
+  FaultTarget faultTarget;
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
@@ -130,7 +140,8 @@ public final class WorkloadOptions {
             scenario,
             faultDelay,
             requireNonNullElse(faultDuration, scenario.getDefaultFaultDuration()),
-            requireNonNullElse(faultyCount, scenario.getDefaultFaultyCount(replicaCount)));
+            requireNonNullElse(faultyCount, scenario.getDefaultFaultyCount(replicaCount)),
+            faultTarget);
     long faultEndSeconds = faults.getEndOffset().toSeconds();
     long durationSeconds =
         duration == null

@@ -11,6 +11,7 @@ import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.MeasuredPeriod;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,7 @@ final class FaultDriver {
   private final ResourceMonitor monitor;
   private final Consumer<String> progress;
   private final Timeline timeline = Timeline.createEmpty();
+  private List<ServerProcess> targetedReplicas = List.of();
 
   FaultDriver(
       FaultPlan plan, Deployment deployment, ResourceMonitor monitor, Consumer<String> progress) {
@@ -34,6 +36,10 @@ final class FaultDriver {
 
   Timeline runPlan(MeasuredPeriod period) throws IOException, InterruptedException {
     long startNanos = period.getStartNanos() + plan.delay().toNanos();
+    if (plan.target() != FaultTarget.ANY) {
+      EpochClock.sleepUntil(startNanos - 2 * FaultTarget.SAMPLE_DURATION.toNanos());
+      targetedReplicas = plan.target().sortReplicas(getCluster().getReplicas());
+    }
     if (plan.scenario() != Scenario.STEADY) {
       EpochClock.sleepUntil(startNanos);
     }
@@ -66,8 +72,15 @@ final class FaultDriver {
     return timeline;
   }
 
+  /** Returns the running replicas, in the order in which faults affect them. */
+  private List<ServerProcess> listVictims() {
+    return getCluster().getReplicas().stream()
+        .sorted(Comparator.comparingInt(targetedReplicas::indexOf))
+        .toList();
+  }
+
   private void killReplicas(int count) {
-    killReplicas(getCluster().getReplicas().subList(0, count));
+    killReplicas(listVictims().subList(0, count));
   }
 
   private void killReplicas(List<ServerProcess> victims) {
@@ -83,7 +96,7 @@ final class FaultDriver {
   }
 
   private void pauseReplica() throws IOException, InterruptedException {
-    ServerProcess victim = getCluster().getReplicas().get(0);
+    ServerProcess victim = listVictims().get(0);
     long pauseNanos = EpochClock.getNanos();
     victim.pause();
     progress.accept("Sent SIGSTOP to " + victim.getName());
@@ -95,7 +108,7 @@ final class FaultDriver {
 
   /** SIGKILL at once would reset the connections, which a machine without power does not. */
   private void simulatePowerLoss() throws IOException, InterruptedException {
-    ServerProcess victim = getCluster().getReplicas().get(0);
+    ServerProcess victim = listVictims().get(0);
     monitor.scrapeReplica(victim.getUrl());
     long lossNanos = EpochClock.getNanos();
     victim.pause();
@@ -110,7 +123,7 @@ final class FaultDriver {
   private void partitionNetwork(Partition partition) throws InterruptedException {
     ProxyNetwork network = (ProxyNetwork) TlsRouting.removeTls(getCluster().getRouting());
     Set<String> side = new TreeSet<>();
-    getCluster().getReplicas().subList(0, plan.faultyCount()).forEach(r -> side.add(r.getName()));
+    listVictims().subList(0, plan.faultyCount()).forEach(r -> side.add(r.getName()));
     network.cutLinks(partition.selectLinks(side, /* bridge= */ ""));
     long cutNanos = EpochClock.getNanos();
     progress.accept("Cut off " + String.join(" ", side));

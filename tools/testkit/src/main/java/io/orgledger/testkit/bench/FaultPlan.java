@@ -9,7 +9,8 @@ import java.time.Duration;
  * @param duration see {@link Scenario}; in a deploy, the interval at which replacements begin
  * @param faultyCount the number of replicas that are killed or cut off
  */
-public record FaultPlan(Scenario scenario, Duration delay, Duration duration, int faultyCount) {
+public record FaultPlan(
+    Scenario scenario, Duration delay, Duration duration, int faultyCount, FaultTarget target) {
   /** Returns the time from the start of the measured period to the end of the last planned step. */
   public Duration getEndOffset() {
     return switch (scenario) {

@@ -248,13 +248,17 @@ public final class Report {
         long recoveryNanos = Math.max(0, recoverySecond * NANOS_PER_SECOND - fault.endNanos());
         putRatio(node, "recovery_s", recoveryNanos, NANOS_PER_SECOND);
       }
-      Histogram movedKeys =
-          run.measurements()
-              .getHistogram(
-                  Series.HANDOFF, fault.startNanos(), fault.startNanos() + NANOS_PER_SECOND);
-      if (movedKeys.getTotalCount() > 0) {
-        putPercentiles(node.putObject("first_second_ms"), movedKeys);
-      }
+      putFirstSecond(node, "first_second_ms", Series.HANDOFF, fault);
+      putFirstSecond(node, "other_keys_first_second_ms", Series.UNMOVED_KEY, fault);
+    }
+  }
+
+  private void putFirstSecond(ObjectNode node, String name, Series series, Fault fault) {
+    Histogram writes =
+        run.measurements()
+            .getHistogram(series, fault.startNanos(), fault.startNanos() + NANOS_PER_SECOND);
+    if (writes.getTotalCount() > 0) {
+      putPercentiles(node.putObject(name), writes);
     }
   }
 

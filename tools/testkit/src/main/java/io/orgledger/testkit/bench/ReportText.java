@@ -39,6 +39,9 @@ public final class ReportText {
         String name = fault.path("name").asText() + "_first_second";
         printPercentiles(name, fault.path("first_second_ms"), out);
       }
+      if (fault.has("other_keys_first_second_ms")) {
+        printPercentiles("other_keys_first_second", fault.path("other_keys_first_second_ms"), out);
+      }
     }
     printFields("verification", report.path("verification"), out);
     report.path("warnings").forEach(warning -> out.println("warning: " + warning.asText()));

@@ -55,10 +55,11 @@ final class HandoffClassifier {
 
   private void classifyWrite(int keyIndex, long scheduledNanos, long answerNanos) {
     long changeNanos = keyTable.getChangeNanos(keyIndex);
+    long latencyNanos = answerNanos - scheduledNanos;
     if (changeNanos < scheduledNanos - WINDOW_NANOS) {
+      measurements.recordLatency(Series.UNMOVED_KEY, scheduledNanos, latencyNanos);
       return;
     }
-    long latencyNanos = answerNanos - scheduledNanos;
     measurements.recordLatency(Series.HANDOFF, scheduledNanos, latencyNanos);
     boolean isBracketed =
         keyTable.getBracketedChangeNanos(keyIndex) >= scheduledNanos - WINDOW_NANOS;

@@ -14,6 +14,8 @@ public enum Series {
   /** See {@link HandoffClassifier}. */
   HANDOFF,
   BRACKETED_HANDOFF,
+  /** The acknowledged writes that are not in {@link #HANDOFF}. */
+  UNMOVED_KEY,
   HOT_KEY,
   /** Writes to the other keys of the hot key's replica. */
   HOT_KEY_NEIGHBOR,
@@ -22,8 +24,10 @@ public enum Series {
   /** How late the generator's timer ran. Every other latency includes this delay. */
   GENERATOR_LAG;
 
-  /** Handoff intervals are short enough to select the first second after a fault. */
+  /** Some intervals are short enough to select the first second after a fault. */
   long getIntervalNanos() {
-    return this == HANDOFF ? EpochClock.NANOS_PER_SECOND / 10 : EpochClock.NANOS_PER_SECOND;
+    return this == HANDOFF || this == UNMOVED_KEY
+        ? EpochClock.NANOS_PER_SECOND / 10
+        : EpochClock.NANOS_PER_SECOND;
   }
 }

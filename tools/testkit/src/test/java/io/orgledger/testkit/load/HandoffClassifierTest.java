@@ -23,6 +23,7 @@ final class HandoffClassifierTest {
 
     assertThat(countWrites(Series.HANDOFF)).isEqualTo(3);
     assertThat(countWrites(Series.BRACKETED_HANDOFF)).isEqualTo(3);
+    assertThat(countWrites(Series.UNMOVED_KEY)).isEqualTo(3);
   }
 
   @Test
