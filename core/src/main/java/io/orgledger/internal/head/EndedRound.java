@@ -30,21 +30,29 @@ public final class EndedRound {
   private final @Nullable String etag;
   private final List<Delta> deltas;
   private final Cause cause;
+  private final boolean isListed;
 
-  private EndedRound(Head head, @Nullable String etag, List<Delta> deltas, Cause cause) {
+  private EndedRound(
+      Head head, @Nullable String etag, List<Delta> deltas, Cause cause, boolean isListed) {
     this.head = head;
     this.etag = etag;
     this.deltas = deltas;
     this.cause = cause;
+    this.isListed = isListed;
   }
 
-  private EndedRound(StoredHead stored, List<Delta> deltas, Cause cause) {
-    this(stored.head(), stored.etag(), deltas, cause);
+  private EndedRound(StoredHead stored, List<Delta> deltas, Cause cause, boolean isListed) {
+    this(stored.head(), stored.etag(), deltas, cause, isListed);
   }
 
   /** The evidence is the put itself, which the store accepts only if the key has no head. */
   public static EndedRound ofAbsentHead(String key) {
-    return new EndedRound(Head.newBuilder().setKey(key).build(), null, List.of(), Cause.CREATED);
+    return new EndedRound(
+        Head.newBuilder().setKey(key).build(),
+        null,
+        List.of(),
+        Cause.CREATED,
+        /* isListed= */ false);
   }
 
   /** Returns null unless {@code stored} names no log. */
@@ -53,7 +61,10 @@ public final class EndedRound {
       return null;
     }
     return new EndedRound(
-        stored, List.of(), isImported(stored.head()) ? Cause.IMPORTED : Cause.RELEASED);
+        stored,
+        List.of(),
+        isImported(stored.head()) ? Cause.IMPORTED : Cause.RELEASED,
+        /* isListed= */ false);
   }
 
   /**
@@ -76,8 +87,14 @@ public final class EndedRound {
         || !image.hasRoundEnded(head.getKey(), head.getRound())) {
       return null;
     }
+    boolean isListed =
+        image.getListings(List.of(head.getKey())).stream()
+            .anyMatch(listing -> listing.round() == head.getRound());
     return new EndedRound(
-        stored, records.getDeltas(head.getKey()), image.isOpen() ? Cause.RELEASED : Cause.SEALED);
+        stored,
+        records.getDeltas(head.getKey()),
+        image.isOpen() ? Cause.RELEASED : Cause.SEALED,
+        isListed);
   }
 
   /**
@@ -86,7 +103,7 @@ public final class EndedRound {
   public static @Nullable EndedRound findInOffer(Offer offer) {
     StoredHead stored = new StoredHead(offer.getHead(), offer.getHeadEtag());
     return offer.hasHead() && stored.matchesOffer(offer)
-        ? new EndedRound(stored, List.of(), Cause.RELEASED)
+        ? new EndedRound(stored, List.of(), Cause.RELEASED, /* isListed= */ true)
         : null;
   }
 
@@ -96,7 +113,11 @@ public final class EndedRound {
    */
   public static @Nullable EndedRound findInOffer(StoredHead stored, Offer offer, boolean sealed) {
     return offer.getHasRecords() && stored.matchesOffer(offer)
-        ? new EndedRound(stored, offer.getDeltasList(), sealed ? Cause.SEALED : Cause.RELEASED)
+        ? new EndedRound(
+            stored,
+            offer.getDeltasList(),
+            sealed ? Cause.SEALED : Cause.RELEASED,
+            /* isListed= */ true)
         : null;
   }
 
@@ -107,11 +128,17 @@ public final class EndedRound {
 
   /** Returns this round, once its key's creation marker is known to be stored. */
   EndedRound withMarker() {
-    return new EndedRound(head.toBuilder().setHasMarker(true).build(), etag, deltas, cause);
+    return new EndedRound(
+        head.toBuilder().setHasMarker(true).build(), etag, deltas, cause, isListed);
   }
 
   public Cause getCause() {
     return cause;
+  }
+
+  /** Returns whether the round's log lists it, and so has custody of the key (safety rule 9). */
+  public boolean isListed() {
+    return isListed;
   }
 
   /** Returns the round, or 0 if the key has no head. */

@@ -31,16 +31,10 @@ public final class HeadStore {
   }
 
   /**
-   * Gives the round after {@code ended}, or {@code minRound} if that is higher, to {@code logId},
-   * with the final state of {@code ended} (rule 3).
+   * Prepares the round after {@code ended}, or {@code minRound} if that is higher, for {@code
+   * logId}. It starts from the final state of {@code ended} (rule 3).
    */
-  public PendingSwap startRound(
-      EndedRound ended,
-      KeyState finalState,
-      long logId,
-      long minRound,
-      long hedgeDelayNanos,
-      Consumer<@Nullable StoredHead> callback) {
+  public NextRound prepareRound(EndedRound ended, KeyState finalState, long logId, long minRound) {
     Head previous = ended.getHead();
     checkInvariant(
         finalState.getVersion() == ended.getLastVersion(),
@@ -63,9 +57,29 @@ public final class HeadStore {
             .setIdsHaveRounds(store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3))
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
-            .setSnapshot(finalState.encodeSnapshot())
             .build();
-    return putHead(head, ended.getEtag(), hedgeDelayNanos, callback);
+    return new NextRound(head, ended, finalState);
+  }
+
+  /** Starts {@code next} with {@code state}, whose writes at that round the put saves (rule 22). */
+  public PendingSwap startRound(
+      NextRound next,
+      KeyState state,
+      long hedgeDelayNanos,
+      Consumer<@Nullable StoredHead> callback) {
+    int newWriteCount = Math.toIntExact(state.getVersion() - next.startVersion);
+    checkInvariant(
+        newWriteCount == 0 || next.allowsWrites(state),
+        "rule 22: key=%s round=%d: its head has %d new writes, but no log lists their due time",
+        next.getKey(),
+        next.getRound(),
+        newWriteCount);
+    Head head =
+        next.head.toBuilder()
+            .setNewWriteCount(newWriteCount)
+            .setSnapshot(state.encodeSnapshot())
+            .build();
+    return putHead(head, next.previousEtag, hedgeDelayNanos, callback);
   }
 
   /** Returns whether {@link #ensureMarker} must precede the round after {@code ended} (rule 8). */

@@ -108,6 +108,11 @@ final class FairScheduler {
     return false;
   }
 
+  /** Returns whether a key that is not held yet, and so has no share, may run a call now. */
+  boolean mayRunDirectly(long nowNanos) {
+    return !postStallBarrier.isClosed(nowNanos) && directRunNanos < MAX_DIRECT_RUN_NANOS;
+  }
+
   private static boolean isWithinShare(HeldKey held, Call call, long nowNanos) {
     return !held.lastRunLong
         && held.busyUntilNanos - nowNanos < SHARE_DIVISOR * QUANTUM_NANOS
@@ -131,7 +136,7 @@ final class FairScheduler {
                 endNanos - startNanos + AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS);
   }
 
-  private void recordDirectRun(long durationNanos) {
+  void recordDirectRun(long durationNanos) {
     if (directRunNanos < QUANTUM_NANOS && directRunNanos + durationNanos >= QUANTUM_NANOS) {
       scheduler.execute(() -> directRunNanos = 0);
     }

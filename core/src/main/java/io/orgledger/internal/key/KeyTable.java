@@ -10,6 +10,7 @@ import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.NextRound;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogKeyEntry;
@@ -59,6 +60,7 @@ public final class KeyTable {
   private final Format1ErasureQueue format1Erasures;
   private final RequestExecutor executor;
   private final NoTakeoverReads noTakeoverReads;
+  private final HeadWriter headWriter;
 
   /** Assembles the table of each log that a replica opens. */
   public static final class Factory {
@@ -202,6 +204,7 @@ public final class KeyTable {
             fairScheduler,
             settings,
             memory);
+    headWriter = new HeadWriter(scheduler, runner, router, fairScheduler, memory, metrics);
     metrics.setGauge("held_keys", () -> getKeys().size());
     factory.metrics.setGauge("max_held_keys", settings::maxHeldKeys);
   }
@@ -213,6 +216,11 @@ public final class KeyTable {
   /** Returns a live view of the held keys, in the order of their takeovers. */
   public Collection<HeldKey> getKeys() {
     return keys.getKeys();
+  }
+
+  /** Returns the empty writes of the head of {@code next}, which will run on {@code state}. */
+  public HeadWriter.Writes createHeadWrites(NextRound next, KeyState state) {
+    return headWriter.createWrites(next, state);
   }
 
   /** Starts serving the round of {@code stored}, which this log has just put (safety rule 4). */

@@ -116,6 +116,10 @@ public final class Router {
               senderLogId,
               forward));
     }
+    if (message.getOffersCount() > 0 && !arrivedCalls.isEmpty()) {
+      // The head puts of the offered keys start in the next event, and save the writes that wait.
+      routeArrivedCalls();
+    }
   }
 
   public void receivePrefetchHint(PrefetchHint hint) {

@@ -106,10 +106,12 @@ final class EmptyKeyReleaser {
             .setHeadEtag(held.getHead().getEtag())
             .build();
     heads.startRound(
-        requireNonNull(EndedRound.findInOffer(offer)),
+        heads.prepareRound(
+            requireNonNull(EndedRound.findInOffer(offer)),
+            state,
+            /* logId= */ 0,
+            /* minRound= */ 0),
         state,
-        /* logId= */ 0,
-        /* minRound= */ 0,
         /* hedgeDelayNanos= */ 0,
         stored -> {
           // Otherwise another put came first, and the custody's offers find its outcome.

@@ -7,7 +7,9 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.EndedRound.Cause;
 import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.NextRound;
 import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.key.HeadWriter;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.log.LogKeyEntry;
@@ -63,6 +65,7 @@ final class RoundStarter {
     private long hedgeDelayNanos;
     private boolean mayHedge;
     private boolean hedgedImmediately;
+    private boolean needsUrgentCommit;
 
     private Attempt(EndedRound ended, long takeoverStartNanos) {
       cause = ended.getCause();
@@ -78,8 +81,13 @@ final class RoundStarter {
       }
     }
 
-    /** A call that meets a handoff waits for three puts, so they are hedged at once. */
-    void onCallWaiting() {
+    /**
+     * A call that meets a handoff has waited for the release, so its further puts are hedged at
+     * once.
+     *
+     * @param needsCommit whether the call also waits for a request of the log after this put
+     */
+    void onCallWaiting(boolean needsCommit) {
       if (swap != null
           && mayHedge
           && cause == Cause.RELEASED
@@ -87,6 +95,9 @@ final class RoundStarter {
           && hedging.tryHedgeImmediately(scheduler.getNanos())) {
         hedgedImmediately = true;
         swap.sendAttempt();
+      }
+      if (hedgedImmediately && needsCommit && !needsUrgentCommit) {
+        needsUrgentCommit = true;
         log.expectUrgentCommit();
       }
     }
@@ -173,31 +184,57 @@ final class RoundStarter {
             || (ended.getRound() > 0 && finalState.getStateBytes() == 0));
   }
 
+  /** Prepares the round that this log holds after {@code ended}. */
+  NextRound prepareRound(EndedRound ended, KeyState finalState) {
+    long minRound = ended.getCause() == Cause.CREATED ? firstRound.getAsLong() : 0;
+    return heads.prepareRound(ended, finalState, log.getLogId(), minRound);
+  }
+
+  HeadWriter.Writes createHeadWrites(NextRound next, KeyState state) {
+    return keys.createHeadWrites(next, state);
+  }
+
+  boolean isLogOpen() {
+    return log.getLifetime().isActive();
+  }
+
   /** Gives {@code callback} the held key, or null if another put replaced the head first. */
   Attempt startRound(
       EndedRound ended,
-      KeyState finalState,
+      NextRound next,
+      KeyState state,
       boolean isUrgent,
       long takeoverStartNanos,
       Consumer<@Nullable HeldKey> callback) {
     Attempt attempt = new Attempt(ended, takeoverStartNanos);
     // Each attempt copies the head to direct memory, and a rejected one reads it back.
-    attempt.mayHedge = finalState.getUnflushedHeadBytes() <= StateSettings.MAX_CARRIED_BYTES;
+    attempt.mayHedge = state.getUnflushedHeadBytes() <= StateSettings.MAX_CARRIED_BYTES;
     attempt.hedgeDelayNanos =
         hedging.startPut() * (attempt.cause == Cause.SEALED ? CRASH_HEDGE_FACTOR : 1);
     attempt.swap =
         heads.startRound(
-            ended,
-            finalState,
-            log.getLogId(),
-            attempt.cause == Cause.CREATED ? firstRound.getAsLong() : 0,
+            next,
+            state,
             isUrgent && attempt.mayHedge ? attempt.hedgeDelayNanos : 0,
             stored -> {
               hedging.finishPut(scheduler.getNanos() - attempt.startNanos);
               conflictCount.add(stored == null ? 1 : 0);
-              callback.accept(stored == null ? null : addKey(stored, finalState, attempt));
+              callback.accept(
+                  stored == null ? null : addKey(stored, rebaseState(stored, state), attempt));
             });
     return attempt;
+  }
+
+  /** Returns {@code state} with the version of {@code stored} as its base version. */
+  private KeyState rebaseState(StoredHead stored, KeyState state) {
+    try {
+      return stored.head().getNewWriteCount() == 0
+          ? state
+          : stored.openState(stateStore, List.of());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException(
+          "key=" + stored.head().getKey() + ": the head that this log has put is malformed", e);
+    }
   }
 
   /** Starts the reads of the request ids that {@code write} needs, while the head is put. */
@@ -238,7 +275,7 @@ final class RoundStarter {
       held.awaitMarker();
     }
     held.getListing().runAfterAcquire(() -> releasedRounds.onAcquired(key, round));
-    if (attempt.hedgedImmediately) {
+    if (attempt.needsUrgentCommit) {
       log.commitImmediately();
     }
     return held;

@@ -1,6 +1,6 @@
 package io.orgledger.internal.transfer;
 
-import static java.util.Objects.requireNonNull;
+import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,7 +22,6 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
-import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -87,18 +86,68 @@ final class Takeover {
     FORWARDING,
     /** The holder has refused a call or is unknown. Leads to IDLE, and the calls start over. */
     BACKING_OFF,
-    /** The round has ended, and its head does not record that the creation marker is stored. */
-    MARKING,
-    /** The round has ended, and its records are applied to its head. */
-    REPLAYING,
-
-    /** The state is replayed. A put that loses leads to READING. */
-    WRITING_HEAD,
+    /** The round has ended, and a {@link RoundAcquisition} starts the next one. */
+    ACQUIRING,
+    /** The head names this log, which has never served that round and now releases it. */
+    RELEASING,
     /** The put won, nothing waits any more, or the stored state is corrupt. */
     FINISHED;
 
     boolean hasPermit() {
-      return this == READING || this == MARKING || this == REPLAYING || this == WRITING_HEAD;
+      return this == READING || this == ACQUIRING || this == RELEASING;
+    }
+
+    boolean allowsTransitionTo(State next) {
+      return switch (next) {
+        case IDLE -> this == READING || this == BACKING_OFF || this == DEFERRED || this == QUEUED;
+        case DEFERRED -> this == IDLE || this == DEFERRED || this == QUEUED || this == FORWARDING;
+        case AWAITING_OFFER ->
+            this == READING || this == AWAITING_OFFER || this == DEFERRED || this == QUEUED;
+        case FORWARDING -> this == READING || this == DEFERRED || this == QUEUED;
+        case BACKING_OFF -> this == READING || this == FORWARDING;
+        case RELEASING -> this == READING;
+        case ACQUIRING -> this != ACQUIRING && this != RELEASING && this != FINISHED;
+        case READING -> this != RELEASING && this != FINISHED;
+        case QUEUED, FINISHED -> this != FINISHED;
+      };
+    }
+  }
+
+  private final class AcquisitionHost implements RoundAcquisition.Host {
+    @Override
+    public List<Call> getCalls() {
+      return calls;
+    }
+
+    @Override
+    public boolean hasOffer() {
+      return !offers.isEmpty();
+    }
+
+    @Override
+    public boolean hasUrgentOffer() {
+      return offers.stream().anyMatch(Offer::getUrgent);
+    }
+
+    @Override
+    public void onStepStarted(long heapBytes) {
+      startStep();
+      unreservedHeadBytes = headMemory == null ? heapBytes : 0;
+    }
+
+    @Override
+    public void onHeadPut(@Nullable HeldKey held) {
+      finishPut(held);
+    }
+
+    @Override
+    public void onRefused(Response refusal) {
+      finish(null, call -> router.refuseCall(call, refusal));
+    }
+
+    @Override
+    public void onCorruptRecords(String headEtag, String reason) {
+      failIfRepeated(headEtag, reason);
     }
   }
 
@@ -171,17 +220,14 @@ final class Takeover {
   /** The result of earlier reads, which replaces the next head read if its log is sealed. */
   private @Nullable StoredHead retainedHead;
 
-  /** The head put, in WRITING_HEAD. */
-  private RoundStarter.@Nullable Attempt attempt;
+  /** Null except in ACQUIRING. */
+  private @Nullable RoundAcquisition acquisition;
 
   /**
    * The round of an abandoned head put whose outcome is unknown, or 0. The takeover continues until
    * it is known, since no other replica can release a round that names this log.
    */
   private long unresolvedRound;
-
-  /** The round that {@link #attempt} starts, or a lower bound if it creates the key. */
-  private long attemptRound;
 
   Takeover(
       String key,
@@ -208,7 +254,7 @@ final class Takeover {
   }
 
   boolean isWritingHead() {
-    return state == State.MARKING || state == State.REPLAYING || state == State.WRITING_HEAD;
+    return state == State.ACQUIRING || state == State.RELEASING;
   }
 
   /** Returns whether the takeover will go on without a further call or offer. */
@@ -227,8 +273,8 @@ final class Takeover {
       holderRefusalCount++;
     }
     calls.add(call);
-    if (attempt != null) {
-      attempt.onCallWaiting();
+    if (acquisition != null) {
+      acquisition.onCallAdded();
     } else if (!isRunning()) {
       activityNanos = scheduler.getNanos();
       waitForPermit();
@@ -391,17 +437,11 @@ final class Takeover {
   }
 
   private void abandonPutIfFailing() {
-    if ((attempt == null && state != State.MARKING)
-        || !reader
-            .getStoreHealth()
-            .hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
-      return;
+    if (acquisition != null
+        && acquisition.isAwaitingPut()
+        && reader.getStoreHealth().hasKeyFailedWithin(key, scheduler.getNanos() - stepStartNanos)) {
+      retryFailingKey();
     }
-    if (attempt != null) {
-      attempt.abandonPut();
-      unresolvedRound = Math.max(unresolvedRound, attemptRound);
-    }
-    retryFailingKey();
   }
 
   /** Frees the permit and the records. */
@@ -471,18 +511,31 @@ final class Takeover {
   }
 
   private void transitionTo(State newState) {
-    setPermit(newState.hasPermit());
+    checkInvariant(
+        state.allowsTransitionTo(newState),
+        "rule 3: key=%s: a takeover cannot go from %s to %s",
+        key,
+        state,
+        newState);
+    if (acquisition != null) {
+      unresolvedRound = Math.max(unresolvedRound, acquisition.cancel());
+      acquisition = null;
+    }
+    state = newState;
+    startStep();
+  }
+
+  private void startStep() {
+    setPermit(state.hasPermit());
     readLogId = 0;
     earlierCallCount = 0;
     unreservedHeadBytes = 0;
     reservedStepBytes = 0;
-    if (!newState.hasPermit()) {
+    if (!state.hasPermit()) {
       releaseHeadMemory();
     }
-    state = newState;
     stepNumber++;
     stepStartNanos = scheduler.getNanos();
-    attempt = null;
   }
 
   private <T> Consumer<T> bindToStep(Consumer<T> callback) {
@@ -724,7 +777,7 @@ final class Takeover {
       readHead();
       return;
     }
-    transitionTo(State.WRITING_HEAD);
+    transitionTo(State.RELEASING);
     starter.releaseAbandonedRound(
         stored,
         records.getDeltas(key),
@@ -750,18 +803,14 @@ final class Takeover {
     if (sizeBytes > MAX_UNRESERVED_BYTES && headMemory == null) {
       memory.resize(BASE_BYTES + MemoryBudget.getArrayBytes(sizeBytes));
     }
-    reserveMemory(sizeBytes, () -> ensureMarker(ended));
+    reserveMemory(sizeBytes, () -> acquireRound(ended));
   }
 
-  private void ensureMarker(EndedRound ended) {
-    if (!starter.needsMarker(ended)) {
-      replayRecords(ended);
-      return;
-    }
-    transitionTo(State.MARKING);
-    unreservedHeadBytes = headMemory == null ? ended.getSizeBytes() : 0;
-    int expectedStepNumber = stepNumber;
-    starter.ensureMarker(ended, () -> stepNumber == expectedStepNumber, this::replayRecords);
+  private void acquireRound(EndedRound ended) {
+    transitionTo(State.ACQUIRING);
+    acquisition =
+        new RoundAcquisition(scheduler, starter, new AcquisitionHost(), ended, activityNanos);
+    acquisition.start();
   }
 
   /**
@@ -806,39 +855,7 @@ final class Takeover {
         });
   }
 
-  private void replayRecords(EndedRound ended) {
-    transitionTo(State.REPLAYING);
-    int expectedStepNumber = stepNumber;
-    starter.replayRecords(
-        ended,
-        () -> stepNumber == expectedStepNumber,
-        finalState -> putHead(ended, finalState),
-        reason -> failIfRepeated(requireNonNull(ended.getEtag()), reason));
-  }
-
-  private void putHead(EndedRound ended, KeyState finalState) {
-    // An offer is never refused, since the key's timers and its log's retirement depend on it.
-    Response refusal = offers.isEmpty() ? starter.findRefusal(ended, finalState) : null;
-    if (refusal != null) {
-      finish(null, call -> router.refuseCall(call, refusal));
-      return;
-    }
-    transitionTo(State.WRITING_HEAD);
-    unreservedHeadBytes =
-        headMemory == null ? ReadReservation.estimateHeapBytes(ended.getSizeBytes()) : 0;
-    boolean isUrgent = !calls.isEmpty() || offers.stream().anyMatch(Offer::getUrgent);
-    attemptRound = ended.getRound() + 1;
-    attempt = starter.startRound(ended, finalState, isUrgent, activityNanos, this::onHeadPut);
-    if (!calls.isEmpty()) {
-      attempt.onCallWaiting();
-    }
-    calls.stream()
-        .filter(Call::isWrite)
-        .findFirst()
-        .ifPresent(write -> starter.preloadRequestIds(finalState, write.request));
-  }
-
-  private void onHeadPut(@Nullable HeldKey held) {
+  private void finishPut(@Nullable HeldKey held) {
     if (held == null) {
       readHead();
       return;

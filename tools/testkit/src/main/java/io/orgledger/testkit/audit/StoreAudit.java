@@ -19,6 +19,7 @@ import io.orgledger.internal.store.Uploader;
 import io.orgledger.testkit.audit.LogContents.Range;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -236,7 +237,11 @@ public final class StoreAudit {
           audited.savedVersion);
     } else {
       auditTakeover(audited, head);
-      audited.roundBaseVersions.add(getBaseVersion(head));
+      audited.roundBaseVersions.add(getStartVersion(head));
+      if (head.getNewWriteCount() > 0) {
+        auditHeadWrites(previous, head);
+        audited.savedVersion = getBaseVersion(head);
+      }
       audited.released = head.getLogId() == 0;
       if (audited.released && isWithoutEntries(head)) {
         // With no timer to lose, this head ends the custody as an acquire does.
@@ -260,12 +265,39 @@ public final class StoreAudit {
         head.getKey(),
         head.getRound());
     check(
-        getBaseVersion(head) == audited.savedVersion,
+        getStartVersion(head) == audited.savedVersion,
         "rule 3: key=%s: round %d starts at version %d, but the saved version is %d",
         head.getKey(),
         head.getRound(),
-        getBaseVersion(head),
+        getStartVersion(head),
         audited.savedVersion);
+  }
+
+  /** Until the new round's acquire, only the ended round's listing gets the key a holder. */
+  private void auditHeadWrites(Head previous, Head head) {
+    String key = head.getKey();
+    LogContents log = getLog(previous.getLogId());
+    check(
+        head.getLogId() != 0
+            && previous.getRound() > 0
+            && log.getListedRound(key) == previous.getRound(),
+        "rule 22: key=%s: round %d starts with %d writes, but no log lists the round before",
+        key,
+        head.getRound(),
+        head.getNewWriteCount());
+    long listedDueMillis =
+        log.getRanges(key).stream()
+            .max(Comparator.comparingLong(Range::round).thenComparingLong(Range::lastVersion))
+            .orElseThrow()
+            .nextDueMillis();
+    long dueMillis = head.getSnapshot().getBuffer().getNextDueMillis();
+    check(
+        dueMillis == listedDueMillis,
+        "rule 22: key=%s: round %d starts with due time %d, but its listing has %d",
+        key,
+        head.getRound(),
+        dueMillis,
+        listedDueMillis);
   }
 
   private void auditRoot(Root root) throws CorruptObjectException, InvalidProtocolBufferException {
@@ -426,6 +458,11 @@ public final class StoreAudit {
     return !head.getSnapshot().hasRoot()
         && head.getSnapshot().getBuffer().getItems().isEmpty()
         && head.getSnapshot().getBuffer().getNextDueMillis() == 0;
+  }
+
+  /** Returns the last version of the round before that of {@code head}, its round's first head. */
+  private static long getStartVersion(Head head) {
+    return getBaseVersion(head) - head.getNewWriteCount();
   }
 
   private static long getBaseVersion(Head head) {

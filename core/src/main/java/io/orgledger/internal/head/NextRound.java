@@ -1,0 +1,44 @@
+package io.orgledger.internal.head;
+
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.state.KeyState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A round whose first head is not put yet. It is fixed before any write runs at that round, since
+ * those writes depend on its number and its feature level.
+ */
+public final class NextRound {
+  /** The head without its snapshot. */
+  final Head head;
+
+  final @Nullable String previousEtag;
+  final long startVersion;
+  private final long startDueMillis;
+  private final boolean hasCustodian;
+
+  NextRound(Head head, EndedRound ended, KeyState finalState) {
+    this.head = head;
+    previousEtag = ended.getEtag();
+    startVersion = finalState.getVersion();
+    startDueMillis = finalState.getNextDueMillis();
+    hasCustodian = ended.isListed();
+  }
+
+  public String getKey() {
+    return head.getKey();
+  }
+
+  public long getRound() {
+    return head.getRound();
+  }
+
+  /**
+   * Returns whether the head may save writes that lead to {@code state} (safety rule 22). Should
+   * the new holder fail before its acquire, only the ended round's listing gets the key another
+   * holder, and does so by the due time in that listing.
+   */
+  public boolean allowsWrites(KeyState state) {
+    return hasCustodian && state.getNextDueMillis() == startDueMillis;
+  }
+}

@@ -1,0 +1,137 @@
+package io.orgledger.internal.key;
+
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.execution.OperationRunner.Completed;
+import io.orgledger.internal.execution.OperationRunner.Outcome;
+import io.orgledger.internal.head.NextRound;
+import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.routing.Call;
+import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.state.KeyState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the waiting writes that the head put of a takeover saves, so that they need no commit
+ * (safety rule 22). Any outcome other than a new write is discarded, and its call runs again once
+ * the key is held.
+ */
+public final class HeadWriter {
+  /** Bounds the growth of a head, and the results that wait for its put. */
+  private static final int MAX_BYTES = 16 << 10;
+
+  /** No further write starts after this time in one event. */
+  private static final long MAX_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final Scheduler scheduler;
+  private final OperationRunner runner;
+  private final Router router;
+  private final FairScheduler fairScheduler;
+  private final MemoryBudget memory;
+  private final Metrics.Counter savedWriteCount;
+  private final Metrics.Counter headWriteCount;
+
+  HeadWriter(
+      Scheduler scheduler,
+      OperationRunner runner,
+      Router router,
+      FairScheduler fairScheduler,
+      MemoryBudget memory,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.runner = runner;
+    this.router = router;
+    this.fairScheduler = fairScheduler;
+    this.memory = memory;
+    savedWriteCount = metrics.getCounter("saved_writes_total");
+    headWriteCount = metrics.getCounter("takeover_writes_total");
+  }
+
+  Writes createWrites(NextRound next, KeyState state) {
+    return new Writes(next, state);
+  }
+
+  /** The writes of one head, which have changed the state from which that head is built. */
+  public final class Writes {
+    private final NextRound next;
+    private final KeyState state;
+    private final Map<Call, Completed> outcomes = new LinkedHashMap<>();
+    private long resultBytes;
+
+    private Writes(NextRound next, KeyState state) {
+      this.next = next;
+      this.state = state;
+    }
+
+    /**
+     * Runs the writes among {@code calls}, up to the first that is neither saved nor a duplicate.
+     * Returns the pins of that write if it has missed a page, and null otherwise.
+     */
+    public @Nullable PagePins runWrites(List<Call> calls) {
+      long firstNanos = scheduler.getNanos();
+      for (Call call : calls) {
+        if (!call.isWrite() || call.isAnswered()) {
+          continue;
+        }
+        long startNanos = scheduler.getNanos();
+        if (startNanos - firstNanos > MAX_RUN_NANOS
+            || !fitsHead(call.request.getInput().size())
+            || !fairScheduler.mayRunDirectly(startNanos)) {
+          return null;
+        }
+        PagePins pins = new PagePins(memory, (writeBytes, overheadBytes) -> fitsHead(writeBytes));
+        Outcome outcome =
+            runner.runRequest(next.getKey(), next.getRound(), state, call.request, pins);
+        fairScheduler.recordDirectRun(scheduler.getNanos() - startNanos);
+        if (!(outcome instanceof Completed completed)) {
+          return pins;
+        } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
+          outcomes.put(call, completed);
+          resultBytes += completed.response().getResult().size();
+        } else if (completed.response().getStatus() != Status.STATUS_DUPLICATE) {
+          return null;
+        }
+      }
+      return null;
+    }
+
+    private boolean fitsHead(long writeBytes) {
+      return state.getLogBytes() + resultBytes + writeBytes <= MAX_BYTES;
+    }
+
+    public boolean isEmpty() {
+      return outcomes.isEmpty();
+    }
+
+    /** Returns whether the head has the write of {@code call}. */
+    public boolean contains(Call call) {
+      return outcomes.containsKey(call);
+    }
+
+    /** Must precede the put, which may land even if it is rejected or abandoned (safety rule 5). */
+    public void markPossiblyApplied() {
+      outcomes.keySet().forEach(Call::markPossiblyApplied);
+    }
+
+    /** Sends the answers and starts the effects, once the store has accepted the head. */
+    public void completeWrites(HeldKey held) {
+      savedWriteCount.add(outcomes.size());
+      headWriteCount.add(outcomes.size());
+      outcomes.forEach(
+          (call, outcome) -> {
+            held.countRequest();
+            router.completeCall(call, outcome.response());
+            if (outcome.afterSave() != null) {
+              outcome.afterSave().run();
+            }
+          });
+    }
+  }
+}
