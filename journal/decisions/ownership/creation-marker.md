@@ -36,7 +36,7 @@ Older keys need no holder: one replica lists them once, 30 s after it has learne
 | Marker read beside the head's | Not counted | 404 ms |
 | The same, and the marker's put holds a takeover permit (chosen) | 449 | 212 ms |
 
-I had expected the marker to cost only latency. It doubles the requests of a new key, and so nearly halves the rate at which a saturated core creates keys. The timeouts are [open](../../bugs/open/burst-of-new-keys-times-out.md).
+I had expected the marker to cost only latency. It doubles the requests of a new key, and so nearly halves the rate at which a saturated core creates keys. The timeouts are [fixed](../../bugs/fixed/http/burst-of-new-keys-times-out.md).
 
 ## What remains of the log searches
 

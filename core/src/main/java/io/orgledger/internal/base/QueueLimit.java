@@ -41,6 +41,12 @@ public final class QueueLimit {
   /** The count has not been below {@link #MIN_LIMIT} in this window. */
   private boolean windowHadBacklog;
 
+  /** The count has not been below {@link #MIN_HEAVY_LIMIT} in this window. */
+  private boolean windowWasSaturated;
+
+  /** The previous window was saturated, so {@link #capacity} is not just the rate of arrivals. */
+  private boolean isCapacityMeasured;
+
   private long windowDepartureCount;
   private long windowDelayNanos;
   private long windowServiceNanos;
@@ -95,6 +101,16 @@ public final class QueueLimit {
   }
 
   /**
+   * Returns whether a request would wait for over half of {@code timeoutNanos} at the measured
+   * rate. A fast burst reaches that backlog before any of its requests has shown a lasting delay.
+   */
+  public boolean predictsTimeout(long timeoutNanos, long nowNanos) {
+    advanceWindow(nowNanos);
+    return isCapacityMeasured
+        && getLightBacklog() >= Math.max(MIN_LIMIT, capacity * timeoutNanos / 2 / maxDelayNanos);
+  }
+
+  /**
    * Returns true three times in each maximum delay. The answer to such a request shows whether the
    * backlog still waits, or is in service.
    */
@@ -133,6 +149,7 @@ public final class QueueLimit {
     requestCount -= count;
     lightRequestCount -= isHeavy ? 0 : count;
     windowHadBacklog &= requestCount >= MIN_LIMIT;
+    windowWasSaturated &= requestCount >= MIN_HEAVY_LIMIT;
   }
 
   /**
@@ -204,6 +221,8 @@ public final class QueueLimit {
           overloaded && wasDelayed ? Math.min(baseServiceNanos, meanNanos) : meanNanos;
     }
     inServiceCount = (int) (capacity * baseServiceNanos / maxDelayNanos);
+    isCapacityMeasured = windowWasSaturated && windowDepartureCount > 0;
+    windowWasSaturated = requestCount >= MIN_HEAVY_LIMIT;
     windowStartNanos = nowNanos;
     windowDepartureCount = 0;
     windowDelayNanos = 0;

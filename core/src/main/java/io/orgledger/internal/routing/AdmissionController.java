@@ -52,8 +52,12 @@ public final class AdmissionController {
     isMemoryFull &= coldKeys.getLightRequestCount() >= QueueLimit.MIN_LIMIT;
     // The calls of a stalled key are heavy, and do not count against those of other keys.
     int callCount = call.heavy ? countCallsAwaitingLoad() : coldKeys.getLightRequestCount();
-    return (call.isResend() || (!isMemoryFull && callCount < maxColdCallCount))
-        && tryQueueCall(call, coldKeys, call.isResend());
+    long nowNanos = scheduler.getEventNanos();
+    boolean isFull =
+        isMemoryFull
+            || callCount >= maxColdCallCount
+            || coldKeys.predictsTimeout(call.deadlineNanos - nowNanos, nowNanos);
+    return (call.isResend() || !isFull) && tryQueueCall(call, coldKeys, call.isResend());
   }
 
   /**

@@ -62,6 +62,27 @@ class QueueLimitTest {
   }
 
   @Test
+  void predictsATimeoutOnceTheRateOfABacklogIsMeasured() {
+    long timeoutNanos = MILLISECONDS.toNanos(1000);
+    limit.addRequests(60_000, LIGHT);
+    assertThat(limit.predictsTimeout(timeoutNanos, nowNanos)).isFalse();
+
+    serveRequests(500, /* delayMillis= */ 0, /* serviceMillis= */ 0);
+
+    assertThat(limit.isCongested(nowNanos)).isFalse();
+    assertThat(limit.predictsTimeout(timeoutNanos, nowNanos)).isTrue();
+    assertThat(limit.predictsTimeout(2 * timeoutNanos, nowNanos)).isFalse();
+  }
+
+  @Test
+  void predictsNoTimeoutFromTheRateOfAQueueWithoutBacklog() {
+    serveRequests(1000, /* delayMillis= */ 0, /* serviceMillis= */ 0);
+    limit.addRequests(1_000_000, LIGHT);
+
+    assertThat(limit.predictsTimeout(MILLISECONDS.toNanos(1000), nowNanos)).isFalse();
+  }
+
+  @Test
   void admitsABurstAfterAnIdlePeriod() {
     serveRequests(10_000, /* delayMillis= */ 500, /* serviceMillis= */ 0);
     limit.addRequests(100_000, LIGHT);

@@ -64,9 +64,7 @@ class AdmissionScenarioTest {
     assertThat(getP99(cold.refused())).isLessThan(100);
   }
 
-  /** See journal/bugs/open/burst-of-new-keys-times-out.md. */
   @Test
-  @ExpectedFailure(message = "admitted writes without an answer")
   void answersEveryAdmittedWriteOfABurstOfNewKeys() {
     Results cold = startWrites(2400, index -> KEYS.get(LOADED_KEY_COUNT + index));
     startLoadedWrites(100);
