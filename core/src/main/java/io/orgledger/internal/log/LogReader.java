@@ -31,8 +31,15 @@ public final class LogReader {
   private final StreamReader stream;
   private Map<Long, RunDirectory> runIndexes = new HashMap<>();
   private List<Consumer<Result>> nextReaders = new ArrayList<>();
+
+  /** The reads that any image satisfies, so also that of the running refresh. */
+  private final List<Consumer<Result>> prefixReaders = new ArrayList<>();
+
   private @Nullable LogImage image;
   private boolean refreshing;
+
+  /** False if the running refresh has only {@link #prefixReaders}. */
+  private boolean readsSlots;
 
   /** The outcome of a read. */
   public sealed interface Result {}
@@ -113,6 +120,26 @@ public final class LogReader {
     readRecords(queries, maxBytes, store.createScopedClient(isNeeded), null, callback);
   }
 
+  /**
+   * Like {@link #readRecordsWhile}, but for an open log the result may lack the latest records: it
+   * is from the cached image, or from the root without the slots of its stream. Those slots cost up
+   * to 100 requests, and the seal copies their batches to the root.
+   */
+  public void readPrefixWhile(
+      BooleanSupplier isNeeded,
+      List<RecordQuery> queries,
+      long maxBytes,
+      Consumer<Result> callback) {
+    Consumer<Result> onImage =
+        createRangeReader(queries, maxBytes, store.createScopedClient(isNeeded), null, callback);
+    if (image != null) {
+      onImage.accept(new Records(image, Map.of()));
+    } else {
+      prefixReaders.add(onImage);
+      refreshImage();
+    }
+  }
+
   /** Returns the size of the records of {@code key} in runs, or 0 before the indexes are read. */
   long getRunBytes(String key) {
     LogImage.KeyListing listing = image == null ? null : image.findListing(key);
@@ -125,16 +152,7 @@ public final class LogReader {
       StoreClient recordStore,
       @Nullable MissingRun missing,
       Consumer<Result> callback) {
-    Consumer<Result> onImage =
-        result -> {
-          if (!(result instanceof Records records)) {
-            callback.accept(result);
-          } else if (missing != null && missing.rootEtag().equals(records.image().getEtag())) {
-            callback.accept(missing.toResult());
-          } else if (recordStore.isActive()) {
-            readRanges(records.image(), queries, maxBytes, recordStore, callback);
-          }
-        };
+    Consumer<Result> onImage = createRangeReader(queries, maxBytes, recordStore, missing, callback);
     // A sealed log gains no record, so its image stays right for as long as its runs exist.
     if (missing == null && image != null && !image.isOpen()) {
       onImage.accept(new Records(image, Map.of()));
@@ -144,18 +162,39 @@ public final class LogReader {
     refreshImage();
   }
 
+  /** Returns the consumer of an image, which reads the records of {@code queries} from its runs. */
+  private Consumer<Result> createRangeReader(
+      List<RecordQuery> queries,
+      long maxBytes,
+      StoreClient recordStore,
+      @Nullable MissingRun missing,
+      Consumer<Result> callback) {
+    return result -> {
+      if (!(result instanceof Records records)) {
+        callback.accept(result);
+      } else if (missing != null && missing.rootEtag().equals(records.image().getEtag())) {
+        callback.accept(missing.toResult());
+      } else if (recordStore.isActive()) {
+        readRanges(records.image(), queries, maxBytes, recordStore, callback);
+      }
+    };
+  }
+
   private void refreshImage() {
-    if (refreshing || nextReaders.isEmpty()) {
+    if (refreshing || (nextReaders.isEmpty() && prefixReaders.isEmpty())) {
       return;
     }
     refreshing = true;
     List<Consumer<Result>> readers = nextReaders;
     nextReaders = new ArrayList<>();
     boolean wasOpen = image == null || image.isOpen();
+    readsSlots = !readers.isEmpty();
     readRoot(
         null,
         result -> {
           refreshing = false;
+          readers.addAll(prefixReaders);
+          prefixReaders.clear();
           if (wasOpen && result instanceof Records records && !records.image().isOpen()) {
             readers.addAll(nextReaders);
             nextReaders.clear();
@@ -178,11 +217,15 @@ public final class LogReader {
           } else if (missing != null && missing.rootEtag().equals(found.etag())) {
             callback.accept(missing.toResult());
           } else {
-            stream.extendRoot(
-                found,
+            var onRoot =
                 new StreamReader.Callback(
                     (root, etag) -> readIndexes(root, etag, callback),
-                    reason -> callback.accept(new Unreadable(reason))));
+                    reason -> callback.accept(new Unreadable(reason)));
+            if (readsSlots) {
+              stream.extendRoot(found, onRoot);
+            } else {
+              stream.decodeRoot(found, onRoot);
+            }
           }
         });
   }

@@ -34,7 +34,8 @@ public final class StreamReader {
     extendRoot(rootObject, Long.MAX_VALUE, callback);
   }
 
-  private void extendRoot(Found rootObject, long firstSequence, Callback callback) {
+  /** Returns the root as it is stored, without the batches in its stream. */
+  public void decodeRoot(Found rootObject, Callback callback) {
     Root root;
     try {
       root = ObjectFormat.decodeRoot(logId, rootObject.body());
@@ -42,10 +43,19 @@ public final class StreamReader {
       callback.onDamage().accept(String.valueOf(e.getMessage()));
       return;
     }
-    String etag = rootObject.etag();
+    callback.onRoot().accept(root, rootObject.etag());
+  }
+
+  private void extendRoot(Found rootObject, long firstSequence, Callback callback) {
+    decodeRoot(
+        rootObject,
+        new Callback(
+            (root, etag) -> readSlots(root, etag, firstSequence, callback), callback.onDamage()));
+  }
+
+  private void readSlots(Root root, String etag, long firstSequence, Callback callback) {
     // One root is in flight at a time, so the second successor of the first root was built after
-    // the
-    // read began, with all earlier batches. Without this, frequent roots would starve the read.
+    // the read began, with all earlier batches. Without this, frequent roots would starve the read.
     if (!root.hasAttachment() || root.getSequence() - 2 >= firstSequence) {
       scan = null;
       callback.onRoot().accept(root, etag);

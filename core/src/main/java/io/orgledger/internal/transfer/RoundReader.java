@@ -10,6 +10,7 @@ import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
+import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -116,19 +117,28 @@ final class RoundReader {
     return !expectsOffers(logId) && logReaders.countOtherLogs(logId) < maxDirectlyReadLogs;
   }
 
-  /** Reads the records after {@code stored}, and reports what the view lacks to the membership. */
+  /** Starts to load the indexes of {@code logId}, which a hint says that the head will name. */
+  void prefetchIndexes(long logId) {
+    if (mayPrefetchLog(logId)) {
+      logReaders.getReader(logId).readPrefixWhile(() -> false, List.of(), 0, unused -> {});
+    }
+  }
+
+  /**
+   * Reads the records after {@code stored}, and reports what the view lacks to the membership. If
+   * {@code isPrefetch}, the latest records of an open log may be absent.
+   */
   void readLog(
       StoredHead stored,
+      boolean isPrefetch,
       long maxBytes,
       BooleanSupplier isNeeded,
       Consumer<LogReader.Result> callback) {
     long logId = stored.head().getLogId();
     lateOfferCount.add(expectsOffers(logId) ? 1 : 0);
     LogReader logReader = logReaders.getReader(logId);
-    logReader.readRecordsWhile(
-        isNeeded,
-        List.of(stored.getRecordQuery()),
-        maxBytes,
+    List<RecordQuery> queries = List.of(stored.getRecordQuery());
+    Consumer<LogReader.Result> onRead =
         result -> {
           if (result instanceof LogReader.Records records && !records.image().isOpen()) {
             membership.reportSealed(logId);
@@ -136,6 +146,11 @@ final class RoundReader {
             membership.reportUnresponsive(logId);
           }
           callback.accept(result);
-        });
+        };
+    if (isPrefetch) {
+      logReader.readPrefixWhile(isNeeded, queries, maxBytes, onRead);
+    } else {
+      logReader.readRecordsWhile(isNeeded, queries, maxBytes, onRead);
+    }
   }
 }

@@ -316,6 +316,9 @@ final class Takeover {
       if (retainedHead != null && !placement.getView().isLive(retainedHead.head().getLogId())) {
         inspectHead(retainedHead);
       } else {
+        if (isPrefetch()) {
+          reader.prefetchIndexes(holderLogId);
+        }
         readHead();
       }
       return 1;
@@ -670,7 +673,7 @@ final class Takeover {
     if (logId != placement.getLogId()) {
       resolveAbandonedPut(stored);
     }
-    boolean isPrefetch = calls.isEmpty() && offers.isEmpty() && unresolvedRound == 0;
+    boolean isPrefetch = isPrefetch();
     if ((placement.isDraining() && offer == null) || (isPrefetch && logId != holderLogId)) {
       finish(null, router::route);
     } else if (ended != null) {
@@ -696,6 +699,10 @@ final class Takeover {
       retainHead(stored);
       awaitOffer(logId, offer != null);
     }
+  }
+
+  private boolean isPrefetch() {
+    return calls.isEmpty() && offers.isEmpty() && unresolvedRound == 0;
   }
 
   /** {@code stored} names another log, or a round that this log has released. */
@@ -742,7 +749,12 @@ final class Takeover {
           }
         };
     int expectedStepNumber = stepNumber;
-    reader.readLog(stored, maxBytes, () -> stepNumber == expectedStepNumber, bindToStep(onRead));
+    reader.readLog(
+        stored,
+        wasLive && isPrefetch(),
+        maxBytes,
+        () -> stepNumber == expectedStepNumber,
+        bindToStep(onRead));
   }
 
   private void inspectLog(StoredHead stored, boolean wasLive, LogReader.Result result) {

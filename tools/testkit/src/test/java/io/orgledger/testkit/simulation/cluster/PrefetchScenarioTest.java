@@ -85,6 +85,29 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void prefetchesAttachedLogWithoutReadingSlots() {
+    scenario.isolateReplica(holder);
+    List<String> requestedNames = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isGet("") && request.clientAddress().equals(successor.getAddress())) {
+            requestedNames.add(request.name());
+          }
+          return StoreFault.NONE;
+        });
+    Call call = scenario.submitWrite(entryPoint);
+
+    waitForPrefetch();
+
+    assertThat(scenario.audit.getRoot(holderLogId).hasAttachment()).isTrue();
+    assertThat(requestedNames)
+        .noneMatch(ObjectNames::isSlotName)
+        .anyMatch(name -> name.startsWith(ObjectNames.getRunPrefix(holderLogId)));
+    assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(WRITE_COUNT + 1);
+  }
+
+  @Test
   void keepsWritesThatHolderSavesAfterPrefetch() {
     scenario.world.getNetwork().partition(List.of("a"), List.of("b", "c"));
     Call call = scenario.submitWrite(entryPoint);
