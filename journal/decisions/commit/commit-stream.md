@@ -85,6 +85,8 @@ Single changes, in the simulated fleet:
 
 ## Open: a saturated link
 
+Since settled by [stream-congestion](stream-congestion.md).
+
 Eight simulated replicas upload about 1.1 MB/s with a stream. With the link capped for 15 s no write failed, and the p99 was normal 5 s later, but the p50 was, for two seeds:
 
 | | 1.2 MB/s | 1.5 MB/s |

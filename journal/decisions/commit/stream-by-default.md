@@ -34,7 +34,7 @@ When all holders have, the writer notes its next slot again, and waits until all
 | `endsWhileKeysAreCreated` | The search read logs one by one, and an attached log takes several round trips | Product: eight at a time |
 | `PrefetchScenarioTest`, `FencingScenarioTest` | An attached log spills at four times the size, so the fixtures had no run | Four times the writes. The fencing scenarios run in both modes |
 | `deletesContentFromHeadPagesAndAllLogsButKeepsIds` | A random collection removed the fixture's orphans. My first guess, that they were not stored yet, was wrong | The fixture turns that collection off |
-| `LimitedStoreTest` | On a link of 700 KB/s, 7,096 writes failed. A store that admits 20 writes a second got 72 puts a second, against a bound of 40 | [Open](../../bugs/open/stream-saturates-link.md): expected failures, beside the same cases with roots |
+| `LimitedStoreTest` | On a link of 700 KB/s, 7,096 writes failed. A store that admits 20 writes a second got 72 puts a second, against a bound of 40 | Product: [congestion control](stream-congestion.md) |
 
 ## Not done
 

@@ -53,6 +53,9 @@ final class CommitPipeline {
 
   private boolean nextCommitUrgent;
 
+  /** A periodic root waits for one running spill, whose batches it would otherwise repeat. */
+  private boolean hasSpilledForRoot;
+
   private final class StreamListener implements StreamSender.Listener {
     @Override
     public void onBatchesSaved(long batchNumber) {
@@ -63,23 +66,6 @@ final class CommitPipeline {
     public void onStateChanged() {
       runSet.setStreaming(isStreaming());
       scheduleRequests();
-    }
-  }
-
-  private final class BarrierCommitPath implements ReadBarrier.CommitPath {
-    @Override
-    public boolean isCommittingRoot() {
-      return committing;
-    }
-
-    @Override
-    public boolean isStreaming() {
-      return CommitPipeline.this.isStreaming();
-    }
-
-    @Override
-    public void scheduleRequests() {
-      CommitPipeline.this.scheduleRequests();
     }
   }
 
@@ -100,7 +86,7 @@ final class CommitPipeline {
     this.hedging = hedging;
     pacer = new CommitPacer(settings, scheduler.getNanos());
     accumulator = new BatchAccumulator(scheduler, settings, runSet, this::scheduleRequests);
-    barrier = new ReadBarrier(logId, scheduler, lifetime, rootWriter, new BarrierCommitPath());
+    barrier = new ReadBarrier(logId, scheduler, lifetime, rootWriter, this::scheduleRequests);
     stream = streams.openLog(logId, rootWriter::readRoot, new StreamListener());
     savedWriteCount = metrics.getCounter("saved_writes_total");
   }
@@ -124,6 +110,7 @@ final class CommitPipeline {
 
   void onSpilled(List<DeferredWrites> writes) {
     accumulator.addStoredWrites(writes);
+    hasSpilledForRoot = stream.isRootIntervalOver();
     // The timer may have been set to wait for this spill.
     rescheduleRequests();
   }
@@ -160,6 +147,11 @@ final class CommitPipeline {
     return committing ? scheduler.getNanos() - pacer.getLastStartNanos() : 0;
   }
 
+  /** Returns whether puts queue for the link, so that the log must upload as little as it can. */
+  boolean isCongested() {
+    return hedging.isCongested() || stream.isCongested();
+  }
+
   void cancelTimers() {
     if (rootTimer != null) {
       rootTimer.cancel();
@@ -178,7 +170,8 @@ final class CommitPipeline {
   private boolean needsRoot() {
     return !commitCallbacks.isEmpty()
         || (accumulator.hasNewRecords() && !isStreaming())
-        || stream.isRootDue();
+        || stream.isRootDue()
+        || (stream.isRootIntervalOver() && (hasSpilledForRoot || runSet.getSpillingBytes() == 0));
   }
 
   private void rescheduleRequests() {
@@ -237,6 +230,7 @@ final class CommitPipeline {
 
   private void startCommit() {
     committing = true;
+    hasSpilledForRoot = false;
     pacer.recordStart(accumulator.getWriteCount(), scheduler.getNanos());
     UnsavedBatch batch = appendBatch();
     List<Runnable> callbacks = commitCallbacks;
@@ -261,6 +255,8 @@ final class CommitPipeline {
           committing = false;
           barrier.completeRequest(callbacks, pacer.getLastStartNanos());
         });
+    // If the stream is late too, the put waits in a queue that a hedge would join.
+    rootWriter.restrictHedges(() -> !stream.isLate());
     if (nextCommitUrgent) {
       rootWriter.hedgeUnlessCongested();
     }

@@ -91,9 +91,9 @@ public final class LogWriter {
             settings,
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
-            callback -> confirmOpen(() -> callback.accept(true)),
+            callback -> getReadBarrier().confirmOpenByRead(() -> callback.accept(true)),
             memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM, lifetime),
-            hedging::isCongested,
+            this::isCongested,
             metrics.createScopedView(lifetime),
             this::onSpilled);
     purger = new RecordPurger(logId, scheduler, stores, lifetime, runSet, this::commitRoot);
@@ -104,6 +104,10 @@ public final class LogWriter {
 
   private void onSpilled(List<DeferredWrites> writes) {
     pipeline.onSpilled(writes);
+  }
+
+  private boolean isCongested() {
+    return pipeline.isCongested();
   }
 
   public long getLogId() {

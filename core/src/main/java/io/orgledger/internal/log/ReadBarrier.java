@@ -38,10 +38,6 @@ public final class ReadBarrier {
 
   /** The sender of the batches and roots that confirm the log. */
   interface CommitPath {
-    boolean isCommittingRoot();
-
-    boolean isStreaming();
-
     /** Schedules the next request, given the result of {@link ReadBarrier#needsRequest}. */
     void scheduleRequests();
   }
@@ -75,6 +71,19 @@ public final class ReadBarrier {
     waitUnlessClosed(this::confirmOpen, onOpen, onClosed);
   }
 
+  /**
+   * Like {@link #confirmOpen(Runnable)}, but with a read of its own. That is faster than a commit,
+   * which waits in the queue of a saturated link.
+   */
+  void confirmOpenByRead(Runnable onOpen) {
+    if (!rootWriter.hasSavedRoot()) {
+      confirmOpen(onOpen);
+      return;
+    }
+    long startNanos = scheduler.getNanos();
+    rootWriter.readRoot(() -> completeRequest(new ArrayList<>(List.of(onOpen)), startNanos));
+  }
+
   /** Runs {@code task} once a recent request has shown the log open, which under load is now. */
   void runWhenRecentlyOpen(Runnable task, Runnable onClosed) {
     waitUnlessClosed(this::runWhenRecentlyOpen, task, onClosed);
@@ -86,14 +95,9 @@ public final class ReadBarrier {
       return;
     }
     recentlyOpenCallbacks.add(task);
-    if (commitPath.isCommittingRoot() || readingRoot) {
-      return;
-    }
-    if (commitPath.isStreaming()) {
+    if (recentlyOpenCallbacks.size() == 1) {
       // A batch could not confirm it, since the task may be the put of that batch's segment.
-      startRootRead();
-    } else {
-      confirmOpen(() -> {});
+      confirmOpenByRead(() -> {});
     }
   }
 
@@ -150,14 +154,23 @@ public final class ReadBarrier {
   void completeRequest(List<Runnable> callbacks, long startNanos) {
     // A batch can be saved before a request that began earlier ends.
     confirmedNanos += Math.max(0, startNanos - confirmedNanos);
-    while (!recentlyOpenCallbacks.isEmpty()) {
-      Runnable task = recentlyOpenCallbacks.remove();
-      // The response may have waited through a pause. On a slow store the next one is as old.
-      callbacks.add(isRecentlyOpen() ? task : () -> confirmOpen(task));
+    if (!recentlyOpenCallbacks.isEmpty()) {
+      List<Runnable> tasks = List.copyOf(recentlyOpenCallbacks);
+      recentlyOpenCallbacks.clear();
+      if (isRecentlyOpen()) {
+        callbacks.addAll(tasks);
+      } else {
+        // The response may have waited through a pause. On a slow store the next one is as old.
+        confirmOpenByRead(() -> runCallbacks(tasks));
+      }
     }
+    runCallbacks(callbacks);
+    commitPath.scheduleRequests();
+  }
+
+  private void runCallbacks(List<Runnable> callbacks) {
     for (int i = 0; i < callbacks.size() && lifetime.isActive(); i++) {
       callbacks.get(i).run();
     }
-    commitPath.scheduleRequests();
   }
 }

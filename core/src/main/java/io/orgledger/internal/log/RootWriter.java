@@ -1,6 +1,7 @@
 package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.DurationHistogram;
 import io.orgledger.internal.base.Metrics;
@@ -17,6 +18,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.StoreClient;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,11 @@ final class RootWriter {
               commitDurations.recordNanos(latencyNanos);
               onSaved.accept(latencyNanos);
             });
+  }
+
+  /** Omits the delayed hedges of the running put while {@code mayHedge} is false. */
+  void restrictHedges(BooleanSupplier mayHedge) {
+    requireNonNull(rootSwap).restrictHedges(mayHedge);
   }
 
   /** Sends the running put again, if the budget for immediate hedges allows it. */

@@ -40,13 +40,14 @@ final class RunSet {
   /** A merge is followed by a pause this many times its encoding time, which bounds its CPU use. */
   private static final int MERGE_PAUSE_FACTOR = 15;
 
-  /** Roots are rare while a stream saves the batches, so they may be this many times as large. */
-  private static final int STREAM_SPILL_FACTOR = 4;
+  /** Rare roots, as those of an attached log, may be this many times as large. */
+  private static final int LARGE_SPILL_FACTOR = 4;
 
   /** Batches the deletions, and spares readers of the previous root a restart. */
   private static final long DELETION_DELAY_NANOS = SECONDS.toNanos(2);
 
   private final long logId;
+  private final String rootName;
   private final Scheduler scheduler;
   private final LogSettings settings;
   private final RunUploader uploader;
@@ -107,6 +108,7 @@ final class RunSet {
       Metrics metrics,
       Consumer<List<DeferredWrites>> onSpilled) {
     this.logId = logId;
+    rootName = ObjectNames.getRootName(logId);
     this.scheduler = scheduler;
     this.settings = settings;
     uploader =
@@ -172,13 +174,23 @@ final class RunSet {
 
   /** Starts the spill and the merge that are due. */
   void startMaintenance() {
-    long spillBytes = (long) settings.spillBytes() * (streaming ? STREAM_SPILL_FACTOR : 1);
-    if (!spilling && (batchBytes >= spillBytes || deferredKeys.getKeyCount() > 0)) {
+    if (!spilling && (batchBytes >= getSpillThresholdBytes() || deferredKeys.getKeyCount() > 0)) {
       startSpill();
     }
     if (!merging && scheduler.getNanos() - nextMergeNanos >= 0) {
       startMerge();
     }
+  }
+
+  /**
+   * Small spills keep the roots small, and large ones need fewer puts. A saturated link lacks
+   * bytes, and a throttling store lacks puts.
+   */
+  private long getSpillThresholdBytes() {
+    boolean isThrottled =
+        backgroundStore.getMinPutIntervalNanos(rootName) > settings.commitIntervalNanos();
+    boolean prefersFewPuts = isThrottled || (streaming && !isCongested.getAsBoolean());
+    return (long) settings.spillBytes() * (prefersFewPuts ? LARGE_SPILL_FACTOR : 1);
   }
 
   /** Returns whether any record has {@code erased} writes, and starts a rewrite if it can. */

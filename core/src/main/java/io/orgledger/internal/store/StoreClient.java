@@ -82,6 +82,9 @@ public final class StoreClient {
     /** Sends a hedge now, unless the outcome is known or the budget refuses it. */
     void sendAttempt();
 
+    /** Omits each delayed hedge at whose time {@code mayHedge} is false. */
+    void restrictHedges(BooleanSupplier mayHedge);
+
     /** Returns whether an attempt has an unknown outcome, and may yet reach the store. */
     boolean hasUnresolvedAttempt();
 
@@ -383,8 +386,14 @@ public final class StoreClient {
 
   /** Without a token, a retry waits for the longest backoff. */
   private void retryLater(String name, Object result, int failureCount, Runnable attempt) {
+    retryLater(name, result, failureCount, RETRY_NANOS, attempt);
+  }
+
+  private void retryLater(
+      String name, Object result, int failureCount, Backoff promptBackoff, Runnable attempt) {
     boolean isPrompt = shared.getBudget(name).tryAcquireRetry();
-    Backoff backoff = needsOperator(result) ? OPERATOR_RETRY_NANOS : RETRY_NANOS;
+    Backoff backoff =
+        needsOperator(result) ? OPERATOR_RETRY_NANOS : isPrompt ? promptBackoff : RETRY_NANOS;
     scheduler.schedule(
         backoff.sampleDelay(isPrompt ? failureCount : Integer.MAX_VALUE, scheduler.getRandom()),
         () -> {
@@ -458,6 +467,7 @@ public final class StoreClient {
     private final Consumer<SwapResult> callback;
     private Scheduler.@Nullable Cancellable hedgeTimer;
     private @Nullable Runnable onTooLarge;
+    private BooleanSupplier mayHedge = () -> true;
     private int hedgeCount;
     private int failureCount;
     private int pendingAttemptCount;
@@ -484,9 +494,11 @@ public final class StoreClient {
 
     /** After the first delay the put seems lost, so a further attempt counts as a retry. */
     private void sendDelayedHedge(long hedgeDelayNanos) {
-      if (hedgeCount == 1) {
+      boolean isAllowed = mayHedge.getAsBoolean();
+      if (isAllowed && hedgeCount == 1) {
         sendAttempt();
-      } else if (pendingAttemptCount > 0
+      } else if (isAllowed
+          && pendingAttemptCount > 0
           && scheduler.getNanos() - lastAttemptNanos >= hedgeDelayNanos / 2
           && shared.getBudget(name).tryAcquireRetry()) {
         sendPut();
@@ -509,6 +521,11 @@ public final class StoreClient {
       if (isPending() && shared.getBudget(name).tryAcquireHedge()) {
         sendPut();
       }
+    }
+
+    @Override
+    public void restrictHedges(BooleanSupplier mayHedge) {
+      this.mayHedge = mayHedge;
     }
 
     @Override
@@ -582,8 +599,23 @@ public final class StoreClient {
 
     private void retryAttempt(Object result) {
       if (pendingAttemptCount == 0 || failureCount == 0) {
-        retryLater(name, result, failureCount++, this::sendPut);
+        retryLater(name, result, failureCount++, selectBackoff(result), this::sendPut);
       }
+    }
+
+    /**
+     * The put interval already slows the commits of a throttled log. A retry that waited longer
+     * than that would lose the store's capacity to the first attempts of other logs.
+     */
+    private Backoff selectBackoff(Object result) {
+      ObjectKind kind = ObjectKind.fromName(name);
+      return result instanceof Failed failure
+              && failure.kind() == FailureKind.THROTTLED
+              && (kind == ObjectKind.ROOT || kind == ObjectKind.SLOT)
+          ? new Backoff(
+              RETRY_NANOS.initial(),
+              Math.max(RETRY_NANOS.initial(), getMinPutIntervalNanos(name) / 2))
+          : RETRY_NANOS;
     }
 
     private void compareStoredBody(GetResult result) {

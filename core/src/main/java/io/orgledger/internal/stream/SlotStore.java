@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -48,7 +49,11 @@ public final class SlotStore {
   }
 
   /** Creates the slot that {@code segment} names, unless it is occupied (rule 14). */
-  PendingAppend appendSegment(Slot segment, long hedgeDelayNanos, Consumer<AppendResult> callback) {
+  PendingAppend appendSegment(
+      Slot segment,
+      long hedgeDelayNanos,
+      BooleanSupplier mayHedge,
+      Consumer<AppendResult> callback) {
     StoreClient.PendingSwap swap =
         store.compareAndSwap(
             segment.getName(),
@@ -60,6 +65,7 @@ public final class SlotStore {
                     result instanceof StoreClient.Swapped
                         ? AppendResult.SAVED
                         : AppendResult.FENCED));
+    swap.restrictHedges(mayHedge);
     swap.abandonIfTooLarge(() -> callback.accept(AppendResult.TOO_LARGE));
     return swap::hasUnresolvedAttempt;
   }

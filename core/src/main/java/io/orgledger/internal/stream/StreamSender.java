@@ -106,6 +106,7 @@ public final class StreamSender {
   private final StreamPeers peers;
   private final StreamSettings settings;
   private final WriterSearch search;
+  private final FallbackBackoff backoff;
   private final Metrics.Counter fallbackCount;
 
   /** The batches after the saved root. */
@@ -137,7 +138,10 @@ public final class StreamSender {
   /** The newest batch that was sent under any attachment, and that a segment may thus have. */
   private long highestSentBatch;
 
-  /** The last batch whose time for a confirmation is over, in any state. */
+  /** The last batch that was unconfirmed after {@link StreamSettings#lateNanos}. */
+  private long lastLateBatch;
+
+  /** The last batch that was still unconfirmed after the {@link #backoff} too, in any state. */
   private long lastOverdueBatch;
 
   /** The next message has the batches after this one. */
@@ -175,6 +179,7 @@ public final class StreamSender {
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
     search = new WriterSearch(logId, scheduler, peers, settings.zone());
+    backoff = new FallbackBackoff(settings.lateNanos());
     fallbackCount = metrics.getCounter("stream_fallbacks_total");
     nextSearchNanos = scheduler.getNanos();
     lastSampleNanos = nextSearchNanos;
@@ -186,17 +191,30 @@ public final class StreamSender {
     return state == State.ATTACHED || state == State.LATE;
   }
 
+  /** Returns whether the log is attached, and waits for a batch for longer than usual. */
+  public boolean isLate() {
+    return state == State.LATE || (state == State.ATTACHED && lastSavedBatch < lastLateBatch);
+  }
+
+  /** Returns whether roots have recently been as late as the stream, as on a saturated link. */
+  public boolean isCongested() {
+    return backoff.getDelayNanos(scheduler.getNanos()) > 0;
+  }
+
   /** Returns whether the log must commit a root, given that none is in flight. */
   public boolean isRootDue() {
     if (!savedRoot.getAttachment().equals(attachment)) {
       return true;
     }
-    if (state != State.ATTACHED) {
+    if (!isSending() || (state == State.LATE && !isCongested())) {
       return lastSavedBatch < lastBatch;
     }
-    return lastSavedBatch < lastOverdueBatch
-        || retainedBytes > MAX_RETAINED_BYTES / 4
-        || lastBatchNanos - lastRootNanos >= settings.rootIntervalNanos();
+    return lastSavedBatch < lastOverdueBatch || retainedBytes > MAX_RETAINED_BYTES / 4;
+  }
+
+  /** Returns whether a root should move the pin. No write waits for that root. */
+  public boolean isRootIntervalOver() {
+    return isSending() && lastBatchNanos - lastRootNanos >= settings.rootIntervalNanos();
   }
 
   /** Returns the time until a batch must leave to be in the writer's next put. */
@@ -223,6 +241,7 @@ public final class StreamSender {
   /** Completes a root that has all batches so far. The writer reported its start slot earlier. */
   public void fillRoot(Root.Builder root) {
     lastRootNanos = scheduler.getNanos();
+    backoff.recordRootStart(isLate(), lastRootNanos);
     root.setLastBatch(lastBatch);
     if (hasAttachment()) {
       root.setAttachment(attachment).setStartSlot(reportedNextSlot);
@@ -245,6 +264,7 @@ public final class StreamSender {
       requestClose(peers, savedRoot.getAttachment());
     }
     savedRoot = root;
+    backoff.recordRootEnd(scheduler.getNanos());
     while (!batches.isEmpty() && batches.element().getNumber() <= root.getLastBatch()) {
       retainedBytes -= batches.remove().getSerializedSize();
     }
@@ -301,15 +321,28 @@ public final class StreamSender {
     peers.sendMessage(
         attachment.getWriterLogId(),
         StreamMessage.newBuilder().setAttachment(attachment).setAppend(append));
-    scheduler.schedule(
-        settings.lateNanos(),
-        () -> {
-          lastOverdueBatch = sentBatch;
-          if (state == State.ATTACHED && lastSavedBatch < sentBatch) {
-            fallbackCount.increment();
-            setState(State.LATE);
-          }
-        });
+    long dueNanos = scheduler.getNanos() + settings.lateNanos();
+    scheduler.schedule(settings.lateNanos(), () -> checkConfirmation(sentBatch, dueNanos));
+  }
+
+  private void checkConfirmation(long sentBatch, long dueNanos) {
+    if (lastSavedBatch >= sentBatch) {
+      return;
+    }
+    long nowNanos = scheduler.getNanos();
+    lastLateBatch = Math.max(lastLateBatch, sentBatch);
+    long remainingNanos = dueNanos + backoff.getDelayNanos(nowNanos) - nowNanos;
+    if (remainingNanos > 0) {
+      scheduler.schedule(remainingNanos, () -> checkConfirmation(sentBatch, dueNanos));
+      return;
+    }
+    lastOverdueBatch = Math.max(lastOverdueBatch, sentBatch);
+    if (state == State.ATTACHED) {
+      fallbackCount.increment();
+      setState(State.LATE);
+    } else if (state == State.LATE) {
+      listener.onStateChanged();
+    }
   }
 
   private void checkAppend(StreamAppend.Builder append) {
@@ -437,7 +470,8 @@ public final class StreamSender {
       }
     } else if (nowNanos - lastBatchNanos > settings.rootIntervalNanos()
         || ((state == State.VERIFYING || state == State.LATE)
-            && nowNanos - stateStartNanos > FALLBACK_TIMEOUT_NANOS)
+            && nowNanos - stateStartNanos
+                > FALLBACK_TIMEOUT_NANOS + backoff.getDelayNanos(nowNanos))
         || !peers.getView().isLive(attachment.getWriterLogId())) {
       detach();
     } else {

@@ -74,6 +74,7 @@ final class StreamWriter {
   private final StoreClient store;
   private final SlotStore slots;
   private final SlotReservations reservations;
+  private final SegmentPacer pacer;
   private final StreamPeers peers;
   private final StreamSettings settings;
   private final Metrics.Counter segmentCount;
@@ -126,6 +127,7 @@ final class StreamWriter {
     this.settings = settings;
     segmentCount = metrics.getCounter("stream_segments_total");
     originNanos = scheduler.getNanos();
+    pacer = new SegmentPacer(settings.lateNanos(), originNanos);
     slots = new SlotStore(store);
     reservations = new SlotReservations(logId, streamNumber, slots, confirmLogOpen);
     reservations.reserveAhead(nextSlot, this::schedulePut);
@@ -295,6 +297,7 @@ final class StreamWriter {
     return state == State.OPEN
         && reservations.isReserved(nextSlot)
         && !isWindowFull
+        && pacer.hasCapacity(scheduler.getNanos())
         && attachments.values().stream().anyMatch(Attachment::hasNewBatch)
         && attachments.values().stream().mapToLong(Attachment::getBytesInFlight).sum()
             <= MAX_BYTES_IN_FLIGHT;
@@ -305,10 +308,15 @@ final class StreamWriter {
     if (!mayStartSlot()) {
       return;
     }
+    String name = ObjectNames.getSlotName(logId, streamNumber, nextSlot);
+    if (pacer.getNanosSinceLastStart(scheduler.getNanos()) < store.getMinPutIntervalNanos(name)) {
+      schedulePut();
+      return;
+    }
     long slot = nextSlot++;
+    pacer.recordStart(slot, scheduler.getNanos());
     checkSlotStart(slot);
-    Slot.Builder builder =
-        Slot.newBuilder().setName(ObjectNames.getSlotName(logId, streamNumber, slot));
+    Slot.Builder builder = Slot.newBuilder().setName(name);
     for (Attachment attachment : attachments.values()) {
       if (attachment.hasSegmentPart()) {
         builder.addParts(attachment.takeSegmentPart());
@@ -344,7 +352,8 @@ final class StreamWriter {
   private SlotStore.PendingAppend sendSegment(long slot, Slot segment) {
     return slots.appendSegment(
         segment,
-        settings.lateNanos(),
+        pacer.getHedgeDelayNanos(),
+        () -> pacer.mayHedge(slot),
         result -> {
           slotsInFlight.remove(slot);
           if (result == SlotStore.AppendResult.SAVED) {
@@ -371,6 +380,7 @@ final class StreamWriter {
 
   private void confirmSegment(long slot, Slot segment) {
     segmentCount.increment();
+    pacer.recordConfirmation(slot, scheduler.getNanos());
     confirmedSlots.add(slot);
     for (SegmentPart part : segment.getPartsList()) {
       Attachment attachment = attachments.get(part.getAttachmentNumber());

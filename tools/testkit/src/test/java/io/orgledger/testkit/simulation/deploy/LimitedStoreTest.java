@@ -3,7 +3,6 @@ package io.orgledger.testkit.simulation.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.ServiceLimits;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
@@ -23,7 +22,6 @@ class LimitedStoreTest {
   }
 
   @Test
-  @ExpectedFailure(message = "puts a second")
   void sendsFewerPutsToThrottlingStore() {
     checkThrottlingStore(/* commitStreamEnabled= */ true);
   }
@@ -34,7 +32,6 @@ class LimitedStoreTest {
   }
 
   @Test
-  @ExpectedFailure(message = "failed writes")
   void keepsUpOnLinkWithHalfOfUsualBandwidth() {
     checkCappedLink(/* commitStreamEnabled= */ true);
   }

@@ -3,7 +3,6 @@ package io.orgledger.testkit.simulation.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.ServiceLimits;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
@@ -33,7 +32,6 @@ class StreamFleetTest {
   }
 
   @Test
-  @ExpectedFailure(message = "failed writes with the stream")
   void failsNoWriteOnLinkThatSufficesForRootCommits() {
     assertThat(countFailedWritesOnCappedLink(/* commitStreamEnabled= */ false)).isZero();
     assertThat(countFailedWritesOnCappedLink(/* commitStreamEnabled= */ true))

@@ -1,6 +1,6 @@
-# With the commit stream, a slow store link fails writes (open)
+# With the commit stream, a slow store link fails writes
 
-**Found by** a developer, a model, from the simulated latencies in [commit-stream.md](../../decisions/commit/commit-stream.md#open-a-saturated-link), whose cap lasted only 15 s.
+**Found by** a developer, a model, from the simulated latencies in [commit-stream.md](../../../decisions/commit/commit-stream.md#open-a-saturated-link), whose cap lasted only 15 s.
 
 **Symptom.** Four real replicas took 1,000 writes a second for 40 s, with uploads capped at 420 KB/s. With the stream, 25,558 writes failed after 60 s of retries.
 With roots alone none did, at a p99 of 2.7 s. All totals were right, and no log was sealed.
@@ -22,4 +22,6 @@ With roots alone none did, at a p99 of 2.7 s. All totals were right, and no log 
 All three together come close to roots alone, which fail on a slower link too. They were not kept: they remove the protection from stragglers on a healthy link, and spill
 four times as often. That cost was not measured. Not tried: resending a segment only after a later one is confirmed, and admitting writes at the link's rate.
 
-**Test.** `StreamFleetTest.failsNoWriteOnLinkThatSufficesForRootCommits`, an expected failure.
+**Fix.** [Congestion control](../../../decisions/commit/stream-congestion.md) of segments, fallback roots and spills.
+
+**Test.** `StreamFleetTest.failsNoWriteOnLinkThatSufficesForRootCommits` and `LimitedStoreTest`.
