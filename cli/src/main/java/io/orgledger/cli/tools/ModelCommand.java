@@ -5,27 +5,42 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.cli.Flags;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.testkit.capacity.CapacityModel;
+import io.orgledger.testkit.capacity.CostModel;
+import io.orgledger.testkit.capacity.Workload;
+import io.orgledger.testkit.simulation.RequestCause;
+import io.orgledger.testkit.simulation.StoreBill;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Prints the figures of a {@link CapacityModel}. */
+/** Prints the figures of a {@link CapacityModel} or a {@link CostModel}. */
 @Command(
     name = "model",
     description = "Predict steady-state latency and store cost in simulated time.",
     sortOptions = false,
     showDefaultValues = true,
-    footer = {"", "Example:", "  orgledger model --replicas 1 --keys 5000 --rate 375"})
+    footer = {
+      "",
+      "Example:",
+      "  orgledger model --replicas 1 --keys 5000 --rate 375",
+      "  orgledger model --cost --replicas 16 --keys 80000 --rate 15000"
+    })
 public final class ModelCommand implements Callable<Integer> {
   private static final LogSettings LOG = LogSettings.DEFAULT;
   private static final OwnershipSettings OWNERSHIP = OwnershipSettings.forHeap(512 << 20);
@@ -42,6 +57,9 @@ public final class ModelCommand implements Callable<Integer> {
 
   @Option(names = "--rate", description = "Writes per second of the whole fleet.")
   double writesPerSecond = 375;
+
+  @Option(names = "--heap-mb", description = "The heap of each replica.")
+  long heapMegabytes = 512;
 
   @Option(names = "--warm-up-seconds", description = "Simulated time before the measurement.")
   long warmUpSeconds = 7200;
@@ -70,11 +88,39 @@ public final class ModelCommand implements Callable<Integer> {
   @Option(names = "--checkpoint-seconds", description = "The mean checkpoint period of a key.")
   long checkpointSeconds = NANOSECONDS.toSeconds(OWNERSHIP.checkpointPeriodNanos());
 
+  @ArgGroup(exclusive = false, heading = "The steady-state cost of a fleet of any size:%n")
+  @Nullable CostOptions cost;
+
   @Spec CommandSpec spec;
+
+  enum CostScope {
+    ALL,
+    FLEET,
+    KEYS
+  }
+
+  static final class CostOptions {
+    @Option(
+        names = "--cost",
+        required = true,
+        arity = "0..1",
+        fallbackValue = "all",
+        paramLabel = "SCOPE",
+        showDefaultValue = Visibility.NEVER,
+        description =
+            "Print only the cost. fleet: logs and membership, from minutes of the whole fleet."
+                + " keys: checkpoints, pages and moves, from days of a sample of the keys."
+                + " Default: all. Ignores --warm-up-seconds and --seconds.")
+    CostScope scope = CostScope.ALL;
+
+    @Option(names = "--changes-per-hour", description = "Joins plus drains of replicas.")
+    double changesPerHour = 0;
+  }
 
   @Override
   public Integer call() {
     Flags.checkRange(spec, "--meters", 0, BenchHistoryOptions.MAX_METER_COUNT);
+    Flags.checkRange(spec, "--heap-mb", 64, 1 << 20);
     if (replicaCount < (kill ? 2 : 1)
         || keyCount < 1
         || writesPerSecond <= 0
@@ -82,20 +128,42 @@ public final class ModelCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--replicas, --keys, --rate and --seconds must be positive, and --kill needs 2 replicas");
     }
-    new CapacityModel(seed, replicaCount, keyCount, meterCount, writesPerSecond, createSettings())
-        .run(Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(measuredSeconds), kill)
-        .forEach(
-            (name, value) ->
-                spec.commandLine().getOut().printf(Locale.ROOT, "%s %.3f%n", name, value));
+    Workload workload = new Workload(replicaCount, keyCount, meterCount, writesPerSecond);
+    Map<String, Double> figures =
+        cost == null
+            ? new CapacityModel(seed, workload, createSettings())
+                .run(Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(measuredSeconds), kill)
+            : measureCosts(cost, workload);
+    figures.forEach(
+        (name, value) -> spec.commandLine().getOut().printf(Locale.ROOT, "%s %.4f%n", name, value));
     return ExitCode.OK;
   }
 
+  private Map<String, Double> measureCosts(CostOptions options, Workload workload) {
+    if (kill || options.changesPerHour < 0) {
+      throw new IllegalArgumentException(
+          "--cost excludes --kill, and --changes-per-hour must not be negative");
+    }
+    CostModel model = new CostModel(seed, workload, options.changesPerHour, createSettings());
+    Map<RequestCause, Double> costs = new EnumMap<>(RequestCause.class);
+    if (options.scope != CostScope.KEYS) {
+      costs.putAll(model.measureFleetCosts());
+    }
+    if (options.scope != CostScope.FLEET) {
+      costs.putAll(model.measureKeyCosts());
+    }
+    return StoreBill.describeCosts(costs);
+  }
+
   private EngineSettings createSettings() {
+    long heapBytes = heapMegabytes << 20;
     return new EngineSettings(
         LOG.withCommitIntervalNanos(MILLISECONDS.toNanos(commitIntervalMillis))
             .withHedgeFraction(hedgeFraction)
             .withSpillBytes(spillBytes),
-        OWNERSHIP.withCheckpointPeriodNanos(SECONDS.toNanos(checkpointSeconds)),
-        STATE.withHeadBufferBytes(headBufferBytes));
+        OwnershipSettings.forHeap(heapBytes)
+            .withCheckpointPeriodNanos(SECONDS.toNanos(checkpointSeconds)),
+        STATE.withHeadBufferBytes(headBufferBytes).withCacheBytes(heapBytes / 3),
+        MemoryBudget.getLimitForHeap(heapBytes));
   }
 }

@@ -56,6 +56,18 @@ public record OwnershipSettings(
         scanPauseNanosPerKey);
   }
 
+  public OwnershipSettings withMaxLogBytes(long bytes) {
+    return new OwnershipSettings(
+        checkpointPeriodNanos,
+        checkpointBytes,
+        bytes,
+        maxMemoryBytes,
+        maxOfferBytes,
+        maxDirectlyReadLogs,
+        maxHeldKeys,
+        scanPauseNanosPerKey);
+  }
+
   public OwnershipSettings withMaxMemoryBytes(long bytes) {
     return new OwnershipSettings(
         checkpointPeriodNanos,

@@ -25,4 +25,15 @@ public record StreamSettings(
     return new StreamSettings(
         zone, MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(150), SECONDS.toNanos(2), 10, 8000);
   }
+
+  /** Returns a policy with which a log neither requests nor grants an attachment. */
+  public StreamSettings withoutAttachments() {
+    return new StreamSettings(
+        zone,
+        putIntervalNanos,
+        lateNanos,
+        rootIntervalNanos,
+        /* minWritesPerSecond= */ Integer.MAX_VALUE,
+        /* groupWritesPerSecond= */ -1);
+  }
 }

@@ -231,6 +231,16 @@ class ServerTest {
   }
 
   @Test
+  void countsNestedNamesByTheirFirstWord() throws IOException {
+    for (String name : List.of("logs/1/root", "logs/2/root", "logs/1/slot-1-2", "pages/a/1-f")) {
+      connection.putObject("app/" + name, "1");
+    }
+
+    assertThat(admin.getStats().requestsByDirectory())
+        .containsOnlyKeys("logs/root", "logs/slot", "pages");
+  }
+
+  @Test
   void countsFailedRequestsButNotAdminRequests() throws IOException {
     connection.putObject("app/heads/1", "12345");
     connection.putObject("app/heads/1", "678", "If-None-Match: *");

@@ -10,6 +10,8 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The counters behind {@code /_admin/stats} and {@code /_admin/history}. One lock makes a snapshot
@@ -19,6 +21,8 @@ final class RequestCounters {
   private static final int HISTORY_SECONDS = 3600;
   private static final int MAX_DIRECTORY_COUNT = 256;
   private static final String OVERFLOW_DIRECTORY = "*";
+  private static final Pattern NESTED_NAME =
+      Pattern.compile("([^/]++/)[^/]++/([a-z]++)(?:-[-0-9]*+)?");
 
   private final String prefix;
   private final long firstSecond = getCurrentSecond();
@@ -32,8 +36,8 @@ final class RequestCounters {
   }
 
   void recordRequest(RequestType type, String name, int bodyBytes) {
-    int start = name.startsWith(prefix) ? prefix.length() : 0;
-    String directory = name.substring(start, Math.max(start, name.indexOf('/', start)));
+    String directory =
+        getDirectory(name.startsWith(prefix) ? name.substring(prefix.length()) : name);
     synchronized (this) {
       if (totals.countsByDirectory.size() >= MAX_DIRECTORY_COUNT
           && !totals.countsByDirectory.containsKey(directory)) {
@@ -42,6 +46,14 @@ final class RequestCounters {
       totals.addRequest(type, directory, bodyBytes);
       getCurrentCounters().addRequest(type, directory, bodyBytes);
     }
+  }
+
+  /** Maps {@code heads/1} to {@code heads}, and {@code logs/1/run-2} to {@code logs/run}. */
+  private static String getDirectory(String name) {
+    Matcher nested = NESTED_NAME.matcher(name);
+    return nested.matches()
+        ? nested.group(1) + nested.group(2)
+        : name.substring(0, Math.max(0, name.indexOf('/')));
   }
 
   synchronized void recordResponse(int status, int bodyBytes) {

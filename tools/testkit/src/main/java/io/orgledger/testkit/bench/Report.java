@@ -18,6 +18,7 @@ import io.orgledger.testkit.load.Series;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,7 @@ public final class Report {
     byDirectory.values().removeIf(count -> count == 0);
     byDirectory.forEach(root.putObject("store_by_directory")::put);
     putCost(store, "dollars_per_million_writes", endSecond);
+    addCostsByDirectory(byDirectory);
     long faultSecond = getFirstFaultSecond();
     long steadySeconds = faultSecond - startSecond;
     if (faultSecond == endSecond || steadySeconds <= 0) {
@@ -202,6 +204,22 @@ public final class Report {
     putRatio(afterFault, "peak_to_steady", peakCount * steadySeconds, steadyCount);
     addRequestsPerMovedKey(Group.STORE, faultSecond);
     addRequestsPerMovedKey(Group.STORE_DIRECTORY, faultSecond);
+  }
+
+  /** {@code counts} has names such as {@code logs/root.PUT}. */
+  private void addCostsByDirectory(Map<String, Long> counts) {
+    Map<String, Double> microdollars = new TreeMap<>();
+    counts.forEach(
+        (series, count) -> {
+          int dotIndex = series.lastIndexOf('.');
+          microdollars.merge(
+              dotIndex == 0 ? "top_level" : series.substring(0, dotIndex),
+              count * StorePrices.getDollarsPerMillion(series.substring(dotIndex + 1)),
+              Double::sum);
+        });
+    ObjectNode node = root.putObject("dollars_per_million_writes");
+    long writeCount = getHistogram(Series.ACKNOWLEDGED, startSecond, endSecond).getTotalCount();
+    microdollars.forEach((directory, amount) -> putRatio(node, directory, amount, writeCount));
   }
 
   /** Adds the cost from the start of the period to {@code toSecond}. */

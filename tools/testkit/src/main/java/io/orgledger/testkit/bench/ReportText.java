@@ -18,6 +18,7 @@ public final class ReportText {
           "membership_per_replica_second",
           "store",
           "store_by_directory",
+          "dollars_per_million_writes",
           "store_after_fault",
           "store_per_moved_key");
   private static final List<String> COLUMNS =

@@ -36,22 +36,64 @@ final class ModelFleet {
             return Empty.INSTANCE;
           });
 
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final SimulatedWorld world;
+  private final EngineSettings settings;
   private final List<Node> nodes = new ArrayList<>();
+  private int startedCount;
+  private int replacementCount;
 
   record Node(String name, SimulatedProcess process, ReplicaProtocol engine, Metrics metrics) {}
 
   ModelFleet(SimulatedWorld world, int replicaCount, EngineSettings settings) {
+    this.world = world;
+    this.settings = settings;
     for (int index = 0; index < replicaCount; index++) {
-      nodes.add(startNode(world.startProcess("replica-" + index), settings));
+      nodes.add(startNode());
     }
-    world.waitUntil(
-        () ->
-            nodes.stream().allMatch(n -> n.engine.getView().getCandidates().size() == replicaCount),
-        Duration.ofMinutes(1));
+    for (Node node : nodes) {
+      world.waitUntil(
+          () -> node.engine.getView().getCandidates().size() == replicaCount, START_TIMEOUT);
+    }
   }
 
-  private static Node startNode(SimulatedProcess process, EngineSettings settings) {
-    String name = process.getAddress();
+  /** Starts a replica under a new name, and drains the oldest one once the new one is ready. */
+  void replaceOldestNode() {
+    replacementCount++;
+    drainOldestNodeAfterStart(startNode());
+  }
+
+  void waitForReplacements() {
+    world.waitUntil(() -> replacementCount == 0, START_TIMEOUT.plus(DRAIN_TIMEOUT));
+  }
+
+  private void drainOldestNodeAfterStart(Node successor) {
+    if (!successor.engine.isReady()) {
+      world.schedule(POLL_INTERVAL.toNanos(), () -> drainOldestNodeAfterStart(successor));
+      return;
+    }
+    nodes.add(successor);
+    Node oldest = nodes.remove(0);
+    Runnable exitProcess =
+        () -> {
+          oldest.process.crash();
+          replacementCount--;
+        };
+    oldest.process.execute(
+        () -> oldest.engine.drain(DRAIN_TIMEOUT.toNanos(), () -> world.schedule(0, exitProcess)));
+  }
+
+  /** Omits the last replica, so that no client has to resend after {@link #killLastNode}. */
+  Node selectIngress() {
+    return nodes.get(world.getRandom().nextInt(Math.max(1, nodes.size() - 1)));
+  }
+
+  private Node startNode() {
+    String name = "replica-" + startedCount++;
+    SimulatedProcess process = world.startProcess(name);
     Metrics metrics = new Metrics();
     var factory =
         new EngineFactory(
@@ -68,11 +110,14 @@ final class ModelFleet {
             ExecutionSettings.DEFAULT,
             settings,
             new MemoryBudget(settings.memoryBytes()));
+    process.execute(
+        () -> factory.getInterceptor().quarantine().start(/* processId= */ 1, () -> {}));
     process.execute(() -> engine.start(new FailOnErrorListener()));
+    factory.createFeatureLevelMonitor(engine::getView, Duration.ZERO).start();
     return new Node(name, process, engine, metrics);
   }
 
-  /** Returns the running replicas. */
+  /** Returns the replicas that serve, oldest first. */
   List<Node> getNodes() {
     return nodes;
   }

@@ -55,6 +55,7 @@ public final class SimulatedStore {
   private final RandomGenerator random;
   private final NavigableMap<String, Found> objects = new TreeMap<>();
   private final List<Observer> observers = new ArrayList<>();
+  private final List<Consumer<StoreRequest>> requestListeners = new ArrayList<>();
   private final List<HeldRequest> pendingHolds = new ArrayList<>();
   private final List<Rule> rules = new ArrayList<>();
   private final List<String> hiddenNames = new ArrayList<>();
@@ -212,6 +213,11 @@ public final class SimulatedStore {
     observers.add(observer);
   }
 
+  /** Passes each request to {@code listener} as it is sent. */
+  void addRequestListener(Consumer<StoreRequest> listener) {
+    requestListeners.add(listener);
+  }
+
   /** Returns the number of requests sent, including failed ones. */
   public long getRequestCount(Method method) {
     return requestCounts[method.ordinal()];
@@ -233,6 +239,7 @@ public final class SimulatedStore {
   private void dispatchCall(StoreCall<?> call) {
     StoreRequest request = call.getRequest();
     requestCounts[request.method().ordinal()]++;
+    requestListeners.forEach(listener -> listener.accept(request));
     StoreFault selectedFault = faultSelector.apply(request);
     long delayNanos = 0;
     for (Rule rule : rules) {

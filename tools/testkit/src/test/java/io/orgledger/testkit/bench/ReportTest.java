@@ -44,6 +44,7 @@ final class ReportTest {
     assertThat(report.at("/faults/0/recovery_s").asDouble()).isEqualTo(1);
     // (120 PUT * $5 + 100 GET * $0.40) per million requests, for 2,000 writes.
     assertThat(report.at("/store/dollars_per_million_writes").asDouble()).isEqualTo(0.32);
+    assertThat(report.at("/dollars_per_million_writes/heads").asDouble()).isEqualTo(0.06);
     assertThat(report.at("/store_per_moved_key/PUT").asDouble()).isEqualTo(1);
     assertThat(report.at("/store_per_moved_key/GET").asDouble()).isEqualTo(5);
     assertThat(report.at("/store_after_fault/peak_to_steady").asDouble()).isEqualTo(13);
@@ -128,6 +129,8 @@ final class ReportTest {
       usage.addAmount(Group.STORE, "PUT", second, second == FAULT_SECOND ? 15 : 5);
     }
     usage.addAmount(Group.STORE, "GET", FAULT_SECOND, 50);
+    usage.addAmount(Group.STORE_DIRECTORY, "heads.PUT", FAULT_SECOND, 10);
+    usage.addAmount(Group.STORE_DIRECTORY, "heads.GET", FAULT_SECOND, 25);
     measurements.addCount(Counter.ROUND_CHANGES, 10);
     Timeline timeline = Timeline.createEmpty();
     long faultNanos = FAULT_SECOND * NANOS_PER_SECOND;

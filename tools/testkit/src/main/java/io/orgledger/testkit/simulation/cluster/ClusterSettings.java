@@ -54,15 +54,7 @@ public record ClusterSettings(
    * save all its writes. In production that is the fallback, and a replica of an earlier release.
    */
   public ClusterSettings withoutAttachments() {
-    StreamSettings stream = engine.log().stream();
-    return withStream(
-        new StreamSettings(
-            stream.zone(),
-            stream.putIntervalNanos(),
-            stream.lateNanos(),
-            stream.rootIntervalNanos(),
-            /* minWritesPerSecond= */ Integer.MAX_VALUE,
-            /* groupWritesPerSecond= */ -1));
+    return withStream(engine.log().stream().withoutAttachments());
   }
 
   public ClusterSettings withStream(StreamSettings stream) {

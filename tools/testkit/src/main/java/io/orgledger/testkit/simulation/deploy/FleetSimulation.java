@@ -1,12 +1,15 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.testkit.simulation.RequestCause;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreBill;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +52,7 @@ public final class FleetSimulation {
    *
    * @param moveCount the number of takeovers
    * @param sealCount seals other than those of replicas that left
+   * @param dollarsPerMillionWrites omits checkpoints and merges that a longer phase would have
    * @param busyProfile of the replicas that were ready at the start of the phase
    * @param deploy null unless the phase is a deploy
    */
@@ -62,6 +66,7 @@ public final class FleetSimulation {
       long putCount,
       long getCount,
       long peakStoreRequestsPerSecond,
+      Map<RequestCause, Double> dollarsPerMillionWrites,
       BusyProfile busyProfile,
       @Nullable Deploy deploy) {}
 
@@ -69,6 +74,7 @@ public final class FleetSimulation {
   private final FleetSettings settings;
   private final Fleet fleet;
   private final Load load;
+  private final StoreBill bill;
   private int pauseCount;
   private @Nullable SimulatedReplica lastPausedReplica;
 
@@ -87,6 +93,7 @@ public final class FleetSimulation {
 
     load.preloadKeys();
 
+    bill = new StoreBill(world);
     load.start();
     world.runFor(WARM_UP_PERIOD);
     fleet.enableCpuCosts();
@@ -181,6 +188,7 @@ public final class FleetSimulation {
     BusyProfile busyProfile = new BusyProfile(world, Long.MAX_VALUE);
     fleet.getReadyReplicas().forEach(replica -> busyProfile.addProcess(replica.getProcess()));
     PeakRate storeRate = new PeakRate(world, this::countStoreRequests);
+    bill.startPeriod();
     body.run();
     busyProfile.stopSampling();
     return new Phase(
@@ -193,6 +201,8 @@ public final class FleetSimulation {
         world.getStore().getRequestCount(Method.PUT) - startPutCount,
         world.getStore().getRequestCount(Method.GET) - startGetCount,
         storeRate.stopSampling(),
+        bill.getDollarsPerMillionWrites(
+            (double) settings.replicaCount() * settings.writesPerReplicaSecond()),
         busyProfile,
         deploy);
   }

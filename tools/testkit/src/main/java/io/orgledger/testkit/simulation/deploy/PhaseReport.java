@@ -1,9 +1,12 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.testkit.simulation.RequestCause;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -13,6 +16,8 @@ public final class PhaseReport {
   private static final Duration SLOW_WRITE = Duration.ofMillis(300);
 
   private static final int MAX_PROFILE_SECONDS = 20;
+
+  private static final double MIN_PRINTED_DOLLARS = 0.0005;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -41,6 +46,7 @@ public final class PhaseReport {
             phase.putCount(),
             phase.getCount(),
             phase.peakStoreRequestsPerSecond()));
+    appendCosts(phase.dollarsPerMillionWrites());
     appendLatencies("all", writes.getAllWrites());
     appendLatencies("first second, failed keys", writes.getFaultWrites());
     Deploy deploy = phase.deploy();
@@ -54,6 +60,18 @@ public final class PhaseReport {
     appendSeconds("ready to 95% of the keys", deploy.getJoinSeconds());
     appendProfile("drain", deploy.getDrainProfile());
     appendProfile("join", deploy.getJoinProfile());
+  }
+
+  private void appendCosts(Map<RequestCause, Double> costs) {
+    double total = costs.values().stream().mapToDouble(Double::doubleValue).sum();
+    StringJoiner parts = new StringJoiner(", ", String.format(Locale.ROOT, "%.3f: ", total), "");
+    costs.forEach(
+        (cause, dollars) -> {
+          if (dollars >= MIN_PRINTED_DOLLARS) {
+            parts.add(String.format(Locale.ROOT, "%s %.3f", cause, dollars));
+          }
+        });
+    appendLine("$ per million writes", parts.toString());
   }
 
   private void appendHandoffs(String name, Latencies all, Function<MoveCause, Latencies> byCause) {
