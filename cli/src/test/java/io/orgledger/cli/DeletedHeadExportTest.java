@@ -70,7 +70,9 @@ class DeletedHeadExportTest {
 
     CommandResult result = deployment.runCommand(arguments.split(" "));
 
-    assertThat(result.err()).contains("acme: ", "head", "absent").doesNotContain("other");
+    assertThat(result.err())
+        .containsPattern("acme: .*(its head is absent|absent, but its key was created)")
+        .doesNotContain("other");
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(deployment.requestJson("GET", "/v1/orgs/other", "").get("paused").asBoolean())
         .isEqualTo(!arguments.startsWith("resume"));
