@@ -2,13 +2,10 @@ package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Cluster;
-import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Format1Owner;
 import io.orgledger.internal.bucket.MemberAddresses;
-import io.orgledger.internal.direct.MarkerBackfill;
-import io.orgledger.internal.direct.StoreWorkers;
 import io.orgledger.ledger.usage.Usage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,7 +76,6 @@ final class MigrateCommand implements Callable<Integer> {
               + " has run the ledger");
     }
     Cluster cluster = Cluster.raiseFeatureLevel(location);
-    putCreationMarkers(location);
     try (StoreReader reader = StoreReader.open(location);
         var migration =
             new KeyMigration(
@@ -101,16 +97,6 @@ final class MigrateCommand implements Callable<Integer> {
               .put("failed_orgs", migration.failureCount.get());
       TextOutput.printDocument(spec.commandLine().getOut(), summary, jsonRequested);
       return migration.failureCount.get() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
-    }
-  }
-
-  private static void putCreationMarkers(StoreLocation location) {
-    StoreWorkers workers =
-        StoreWorkers.open(location, StoreAccessSettings.DEFAULT, /* writable= */ true);
-    try {
-      MarkerBackfill.markKeys(workers);
-    } finally {
-      workers.close();
     }
   }
 }

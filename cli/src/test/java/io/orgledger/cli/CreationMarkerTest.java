@@ -145,6 +145,22 @@ class CreationMarkerTest extends RestoreFixture {
     assertThat(countMarkers()).isEqualTo(3);
   }
 
+  /** The replica learns of the rise some seconds later, and until then puts no marker. */
+  @Test
+  void reportsDeletedHeadOfKeyThatIsCreatedRightAfterMigrate() throws Exception {
+    Cluster.initialize(source.getLocation(), /* featureLevel= */ 2);
+    source.startReplica();
+    // The replica has just polled the level.
+    TestDeployment.waitUntil(
+        () -> Bucket.readRecord(source.getLocation()).getRiseAllowedSinceMillis() != 0);
+    expectJson(0, source.runCommand("migrate", "--json"));
+    source.postEvent("org-0", "e", 1, Instant.now());
+
+    deleteObject(HEAD_NAME);
+
+    assertThat(source.runCommand("get", "org-0").exitCode()).as("exit code of get").isEqualTo(1);
+  }
+
   private void raiseFeatureLevel() {
     try (EventLoop loop = new EventLoop(Throwable::printStackTrace, false)) {
       Bucket.open(loop, source.getLocation(), new Metrics())

@@ -18,7 +18,6 @@ import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
-import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.ApplicationEntry;
@@ -66,8 +65,6 @@ class MigrateCommandTest {
 
     assertThat(migrate().path("orgs").asInt()).isEqualTo(1);
 
-    assertThat(GoldenFleet.readBucket(deployment.getLocation()))
-        .containsKey(ObjectNames.getCreationMarkerName("acme"));
     deployment.startReplica();
     assertThat(deployment.getMetric("feature_level")).isEqualTo(3);
   }

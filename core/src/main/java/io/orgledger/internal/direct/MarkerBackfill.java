@@ -28,15 +28,10 @@ public final class MarkerBackfill {
     store = operation.session.client.createScopedClient(operation::isActive);
   }
 
-  /** Blocks until all keys have markers. {@code workers} must know of feature level 3. */
-  public static void markKeys(StoreWorkers workers) {
-    boolean isComplete = false;
-    while (!isComplete) {
-      isComplete = markNextPage(workers).join();
-    }
-  }
-
-  /** Marks one page of keys, and reports whether all keys now have markers. */
+  /**
+   * Marks one page of keys, and reports whether all keys now have markers. Every replica must know
+   * of feature level 3, since one that does not creates keys without markers behind the cursor.
+   */
   public static CompletableFuture<Boolean> markNextPage(StoreWorkers workers) {
     return workers.submit(
         "put creation markers", operation -> new MarkerBackfill(operation).start());
