@@ -279,6 +279,8 @@ public final class SimulatedCluster {
     String name = ObjectNames.getRootName(logId);
     Found stored = world.getStore().getObjects().get(name);
     Root root = audit.getRoot(logId);
+    // A replica learns the level from its GET of the root, which this method skips.
+    readerProcess.getStore().reportFeatureLevel(world.getFeatureLevels().getLevel());
     if (stored != null && root.hasAttachment()) {
       // Like the single put below, the attempt must not outlast the faults of a run for long.
       long deadlineNanos = world.getNanos() + SEAL_TIMEOUT.toNanos();
