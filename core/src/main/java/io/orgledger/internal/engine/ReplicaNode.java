@@ -433,6 +433,7 @@ public final class ReplicaNode implements ReplicaProtocol {
 
     @Override
     public void onMessagesLost(long logId) {
+      streams.onMessagesLost(logId);
       router.onMessagesLost(logId);
     }
 

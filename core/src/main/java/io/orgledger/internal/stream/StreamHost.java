@@ -12,6 +12,8 @@ import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AttachRequest;
 import io.orgledger.internal.proto.StreamMessage;
+import io.orgledger.internal.proto.WriterStatus;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
@@ -38,12 +40,6 @@ final class StreamHost {
    */
   private static final int DENIED_DELETION_RETRY_TICKS = 120;
 
-  /** Each attachment costs the writer two messages per put. */
-  private static final int MAX_ATTACHMENT_COUNT = 64;
-
-  /** A group that has grown to this multiple of its load limit loses its newest attachment. */
-  private static final double SHEDDING_FACTOR = 1.5;
-
   private final long logId;
   private final Lifetime lifetime = new Lifetime();
   private final Scheduler scheduler;
@@ -54,9 +50,11 @@ final class StreamHost {
   private final Metrics metrics;
   private final Consumer<Runnable> confirmLogOpen;
   private final SlotStore backgroundSlots;
+  private final WriterAnnouncer announcer;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
   private final List<Purge> purges = new ArrayList<>();
   private long lastStreamNumber;
+  private long groupStartMillis;
   private long tickCount;
   private boolean sweepScheduled;
 
@@ -82,6 +80,7 @@ final class StreamHost {
     backgroundSlots =
         new SlotStore(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
     account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
+    announcer = new WriterAnnouncer(scheduler, peers, this::describeStatus);
     metrics.setGauge("stream_attachments", () -> getOpenAttachments().size());
     scheduler.schedule(TICK_NANOS, this::runTick);
   }
@@ -90,14 +89,17 @@ final class StreamHost {
   StreamMessage.@Nullable Builder tryGrantAttachment(AttachRequest request) {
     List<Attachment> group = getOpenAttachments();
     boolean hasCapacity =
-        group.size() < MAX_ATTACHMENT_COUNT
-            && sumLoad(group) + request.getWritesPerSecond() <= settings.groupWritesPerSecond();
-    if (!lifetime.isActive()
-        || !isJoined()
-        || streams.values().stream().anyMatch(StreamWriter::isDeletionDenied)
+        sumLoad(group)
+            .add(GroupLoad.ofHolder(request.getWritesPerSecond()))
+            .isWithinGrantLimit(settings);
+    if (!isAvailable()
         || !request.getZone().equals(settings.zone())
-        || (!hasCapacity && request.getLogId() != logId)) {
+        || (request.getRequiresGroup() && group.isEmpty())
+        || (!hasCapacity && (request.getLogId() != logId || request.getRequiresGroup()))) {
       return null;
+    }
+    if (group.isEmpty()) {
+      groupStartMillis = scheduler.getWallMillis();
     }
     StreamWriter stream = streams.get(lastStreamNumber);
     if (stream == null || stream.hasEnded()) {
@@ -145,9 +147,26 @@ final class StreamHost {
     streams.values().forEach(StreamWriter::endStream);
   }
 
-  private boolean isJoined() {
+  private boolean isAvailable() {
+    return lifetime.isActive()
+        && hasState(Member.State.JOINED)
+        && streams.values().stream().noneMatch(StreamWriter::isDeletionDenied);
+  }
+
+  private boolean hasState(Member.State state) {
     Member self = peers.getView().findMember(logId);
-    return self != null && self.state() == Member.State.JOINED;
+    return self != null && self.state() == state;
+  }
+
+  private WriterStatus.Builder describeStatus() {
+    GroupLoad load = sumLoad(getOpenAttachments());
+    return WriterStatus.newBuilder()
+        .setLogId(logId)
+        .setZone(settings.zone())
+        .setStartMillis(groupStartMillis)
+        .setWritesPerSecond(load.writesPerSecond())
+        .setAttachmentCount(load.attachmentCount())
+        .setUnavailable(!isAvailable());
   }
 
   private List<Attachment> getOpenAttachments() {
@@ -155,16 +174,22 @@ final class StreamHost {
     return stream == null ? List.of() : stream.getOpenAttachments();
   }
 
-  private static long sumLoad(List<Attachment> group) {
-    return group.stream().mapToLong(attachment -> attachment.writesPerSecond).sum();
+  private static GroupLoad sumLoad(List<Attachment> group) {
+    return new GroupLoad(
+        group.stream().mapToLong(attachment -> attachment.writesPerSecond).sum(), group.size());
   }
 
   private void runTick() {
     scheduler.schedule(TICK_NANOS, this::runTick);
-    if (!isJoined()) {
+    // A draining writer serves its holders until they have moved.
+    if (!hasState(Member.State.JOINED) && !hasState(Member.State.DRAINING)) {
       endStreams();
     }
     shedLoad();
+    if (!getOpenAttachments().isEmpty()
+        && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+      announcer.startAnnouncing();
+    }
     boolean retriesDeletions = !purges.isEmpty() || ++tickCount % DENIED_DELETION_RETRY_TICKS == 0;
     for (StreamWriter stream : streams.values()) {
       stream.expirePins();
@@ -186,14 +211,19 @@ final class StreamHost {
     }
   }
 
+  /** Closes the newest attachments of other logs in an overloaded group, down to its target. */
   private void shedLoad() {
     List<Attachment> group = getOpenAttachments();
-    if (sumLoad(group) > SHEDDING_FACTOR * settings.groupWritesPerSecond()) {
-      group.stream()
-          .filter(attachment -> attachment.logId != logId)
-          .reduce((older, newer) -> newer)
-          .ifPresent(
-              newest -> requireNonNull(streams.get(lastStreamNumber)).closeAttachment(newest.id));
+    if (!sumLoad(group).requiresShedding(settings)) {
+      return;
+    }
+    for (int index = group.size() - 1;
+        index >= 0 && sumLoad(getOpenAttachments()).computeUtilization(settings) > 1;
+        index--) {
+      Attachment attachment = group.get(index);
+      if (attachment.logId != logId) {
+        requireNonNull(streams.get(lastStreamNumber)).closeAttachment(attachment.id);
+      }
     }
   }
 

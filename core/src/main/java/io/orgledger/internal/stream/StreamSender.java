@@ -5,12 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
-import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.CloseRequest;
 import io.orgledger.internal.proto.LogState;
@@ -20,6 +18,7 @@ import io.orgledger.internal.proto.StreamAppend;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.StreamProgress;
+import io.orgledger.internal.proto.WriterStatus;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayDeque;
@@ -30,14 +29,15 @@ import java.util.List;
  * is due (rules 13 and 15).
  *
  * <ul>
- *   <li>DETACHED to GRANTED: a stream writer grants an attachment.
+ *   <li>DETACHED, ATTACHED or LATE to GRANTED: a stream writer grants an attachment. One root
+ *       replaces the previous attachment, whose confirmations still count.
  *   <li>GRANTED to VERIFYING: a root that names the attachment is saved.
  *   <li>VERIFYING to ATTACHED: a later read shows the writer's log unsealed.
  *   <li>ATTACHED to LATE: a batch is unconfirmed for too long, so roots save the batches too.
  *   <li>LATE to ATTACHED: the stream saves a batch before a root does. Overdue batches still get a
  *       root.
- *   <li>GRANTED, VERIFYING, ATTACHED or LATE to DETACHED: the writer closes the attachment or ends,
- *       the log is idle, or VERIFYING or LATE times out.
+ *   <li>GRANTED, VERIFYING, ATTACHED or LATE to DETACHED: the writer closes the attachment or is
+ *       lost, the log is idle, or VERIFYING or LATE times out.
  *   <li>Any to STOPPED: the log is closed.
  * </ul>
  *
@@ -46,22 +46,11 @@ import java.util.List;
  * lastBatch}.
  */
 public final class StreamSender {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-  private static final double RATE_WEIGHT = 0.3;
-
   /**
    * The timeout of VERIFYING and LATE, in which roots save the batches while the writer holds a
    * pin.
    */
   private static final long FALLBACK_TIMEOUT_NANOS = SECONDS.toNanos(1);
-
-  private static final Backoff REATTACH_NANOS =
-      new Backoff(MILLISECONDS.toNanos(500), SECONDS.toNanos(8));
-
-  /**
-   * A holder searches again after about this time, which merges the groups when load has fallen.
-   */
-  private static final long SEARCH_INTERVAL_NANOS = SECONDS.toNanos(60);
 
   /** Bounds what the writer retains, and a seal adds to the root. A root is due at a quarter. */
   private static final int MAX_RETAINED_BYTES = 2 << 20;
@@ -79,7 +68,7 @@ public final class StreamSender {
 
     boolean allowsTransitionTo(State next) {
       return switch (next) {
-        case GRANTED -> this == DETACHED;
+        case GRANTED -> this == DETACHED || this == ATTACHED || this == LATE;
         case VERIFYING -> this == GRANTED;
         case ATTACHED -> this == VERIFYING || this == LATE;
         case LATE -> this == ATTACHED;
@@ -105,7 +94,7 @@ public final class StreamSender {
   private final StoreClient store;
   private final StreamPeers peers;
   private final StreamSettings settings;
-  private final WriterSearch search;
+  private final AttachmentPlanner planner;
   private final FallbackBackoff backoff;
   private final Metrics.Counter fallbackCount;
 
@@ -117,6 +106,9 @@ public final class StreamSender {
 
   /** The default instance while DETACHED or STOPPED. */
   private AttachmentId attachment = AttachmentId.getDefaultInstance();
+
+  /** The attachment that the current one has replaced. */
+  private AttachmentId previousAttachment = AttachmentId.getDefaultInstance();
 
   /** The attachment that the latest built root names, whether or not that root is saved. */
   private AttachmentId builtAttachment = AttachmentId.getDefaultInstance();
@@ -150,20 +142,10 @@ public final class StreamSender {
   private long stateStartNanos;
   private long lastBatchNanos;
   private long lastRootNanos;
-  private long nextSearchNanos;
   private long sendLeadNanos;
 
   /** Batches leave at this time plus multiples of the put interval. */
   private long sendPhaseNanos;
-
-  /** The number of better writers in {@link #rankedView}. */
-  private int writerRank;
-
-  private View rankedView = View.EMPTY;
-  private int failureCount;
-  private int tickWriteCount;
-  private long lastSampleNanos;
-  private double writesPerSecond;
 
   StreamSender(
       long logId,
@@ -178,12 +160,10 @@ public final class StreamSender {
     this.settings = settings;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
-    search = new WriterSearch(logId, scheduler, peers, settings.zone());
+    planner = new AttachmentPlanner(logId, scheduler, peers, settings, store::getFeatureLevel);
     backoff = new FallbackBackoff(settings.lateNanos());
     fallbackCount = metrics.getCounter("stream_fallbacks_total");
-    nextSearchNanos = scheduler.getNanos();
-    lastSampleNanos = nextSearchNanos;
-    scheduler.schedule(TICK_NANOS, this::runTick);
+    scheduler.schedule(AttachmentPlanner.TICK_NANOS, this::runTick);
   }
 
   /** Returns whether new batches go to a stream writer. */
@@ -209,12 +189,20 @@ public final class StreamSender {
     if (!isSending() || (state == State.LATE && !isCongested())) {
       return lastSavedBatch < lastBatch;
     }
-    return lastSavedBatch < lastOverdueBatch || retainedBytes > MAX_RETAINED_BYTES / 4;
+    return lastSavedBatch < lastOverdueBatch
+        || retainedBytes > MAX_RETAINED_BYTES / 4
+        || needsKeepAlive();
   }
 
   /** Returns whether a root should move the pin. No write waits for that root. */
   public boolean isRootIntervalOver() {
     return isSending() && lastBatchNanos - lastRootNanos >= settings.rootIntervalNanos();
+  }
+
+  /** The batch of a root keeps an idle log attached, and the root advances its pin. */
+  private boolean needsKeepAlive() {
+    return scheduler.getEventNanos() - lastBatchNanos > settings.rootIntervalNanos() / 2
+        && planner.expectsKeyMoves();
   }
 
   /** Returns the time until a batch must leave to be in the writer's next put. */
@@ -234,7 +222,7 @@ public final class StreamSender {
     batches.add(batch);
     retainedBytes += batch.getSerializedSize();
     lastBatchNanos = scheduler.getNanos();
-    tickWriteCount += writeCount;
+    planner.countWrites(writeCount);
     sendBatches();
   }
 
@@ -308,7 +296,7 @@ public final class StreamSender {
         StreamAppend.newBuilder()
             .setRootLastBatch(savedRoot.getLastBatch())
             .setRootStartSlot(savedRoot.getStartSlot())
-            .setWritesPerSecond((int) writesPerSecond);
+            .setWritesPerSecond(planner.getWritesPerSecond());
     for (StreamBatch batch : batches) {
       if (batch.getNumber() > sendCursor) {
         append.addBatches(batch);
@@ -383,18 +371,15 @@ public final class StreamSender {
   }
 
   void receiveAttachReply(StreamMessage reply) {
-    if (lifetime.isActive() && search.acceptReply(reply)) {
+    if (lifetime.isActive() && planner.acceptReply(reply)) {
+      previousAttachment = attachment;
       attachment = reply.getAttachment();
       reportedNextSlot = 0;
-      updateWriterRank();
       // The first message on a link also waits for its connection.
       sendLeadNanos =
           SEND_LEAD_NANOS
-              + Math.min(search.getNanosSinceRequest(), settings.putIntervalNanos() / 8);
-      nextSearchNanos =
-          scheduler.getNanos()
-              + SEARCH_INTERVAL_NANOS / 2
-              + scheduler.getRandom().nextLong(SEARCH_INTERVAL_NANOS);
+              + Math.min(planner.getNanosSinceRequest(), settings.putIntervalNanos() / 8);
+      lastBatchNanos = scheduler.getNanos();
       setState(State.GRANTED);
       receiveProgress(attachment, reply.getAttachReply().getProgress());
     } else if (reply.hasAttachment()) {
@@ -403,21 +388,38 @@ public final class StreamSender {
   }
 
   void receiveProgress(AttachmentId id, StreamProgress progress) {
-    if (!hasAttachment() || !id.equals(attachment) || progress.getSavedBatch() > lastBatch) {
+    boolean isCurrent = id.equals(attachment);
+    if (!hasAttachment()
+        || !(isCurrent || id.equals(previousAttachment))
+        || progress.getSavedBatch() > lastBatch) {
       return;
     }
-    reportedNextSlot = Math.max(reportedNextSlot, progress.getNextSlot());
-    sendPhaseNanos = scheduler.getNanos() + progress.getNextPutDelayNanos() - sendLeadNanos;
     boolean savesBatch = progress.getSavedBatch() > lastSavedBatch;
-    if (progress.getClosed()) {
-      detach();
-    } else if (savesBatch && state == State.LATE) {
-      setState(State.ATTACHED);
+    if (isCurrent) {
+      reportedNextSlot = Math.max(reportedNextSlot, progress.getNextSlot());
+      sendPhaseNanos = scheduler.getNanos() + progress.getNextPutDelayNanos() - sendLeadNanos;
+      if (progress.getClosed()) {
+        replaceWriter();
+      } else if (savesBatch && state == State.LATE) {
+        setState(State.ATTACHED);
+      }
     }
     if (savesBatch) {
-      failureCount = 0;
+      planner.recordSavedBatch();
       lastSavedBatch = progress.getSavedBatch();
       listener.onBatchesSaved(lastSavedBatch);
+    }
+  }
+
+  void receiveStatus(WriterStatus status) {
+    planner.recordStatus(status);
+  }
+
+  /** A reset connection shows a killed writer long before a batch is overdue. */
+  void onMessagesLost(long logId) {
+    if (hasAttachment() && logId == attachment.getWriterLogId()) {
+      planner.recordUnreachable(logId);
+      replaceWriter();
     }
   }
 
@@ -449,56 +451,41 @@ public final class StreamSender {
   }
 
   private void runTick() {
-    scheduler.schedule(TICK_NANOS, this::runTick);
+    scheduler.schedule(AttachmentPlanner.TICK_NANOS, this::runTick);
     long nowNanos = scheduler.getNanos();
-    boolean hasNewWrites = tickWriteCount > 0;
-    if (hasNewWrites) {
-      // The batch after a stall has the writes of many ticks, which are no rise of the load.
-      double rate =
-          (double) tickWriteCount
-              * SECONDS.toNanos(1)
-              / Math.max(TICK_NANOS, nowNanos - lastSampleNanos);
-      writesPerSecond += RATE_WEIGHT * (rate - writesPerSecond);
-      tickWriteCount = 0;
-      lastSampleNanos = nowNanos;
-    }
-    boolean isSearchDue = nowNanos - nextSearchNanos >= 0;
+    boolean hasNewWrites = planner.sampleLoad();
     if (state == State.DETACHED) {
-      if (isSearchDue && hasNewWrites && writesPerSecond >= settings.minWritesPerSecond()) {
-        nextSearchNanos = nowNanos + REATTACH_NANOS.initial();
-        search.startSearch((int) writesPerSecond);
-      }
+      planner.searchFirstWriter(hasNewWrites);
     } else if (nowNanos - lastBatchNanos > settings.rootIntervalNanos()
         || ((state == State.VERIFYING || state == State.LATE)
             && nowNanos - stateStartNanos
-                > FALLBACK_TIMEOUT_NANOS + backoff.getDelayNanos(nowNanos))
-        || !peers.getView().isLive(attachment.getWriterLogId())) {
+                > FALLBACK_TIMEOUT_NANOS + backoff.getDelayNanos(nowNanos))) {
       detach();
-    } else {
-      int previousRank = writerRank;
-      if (!peers.getView().equals(rankedView)) {
-        updateWriterRank();
-      }
-      // A group follows a better writer together, since a split one would pay for two streams.
-      if (writerRank > previousRank || (isSearchDue && writerRank != 0)) {
-        detach();
-        nextSearchNanos = nowNanos;
+    } else if (!peers.getView().isLive(attachment.getWriterLogId())) {
+      replaceWriter();
+    } else if (isSending()) {
+      planner.searchBetterWriter(attachment.getWriterLogId());
+      if (needsKeepAlive()) {
+        listener.onStateChanged();
       }
     }
   }
 
-  private void updateWriterRank() {
-    rankedView = peers.getView();
-    writerRank = search.rankWriters().indexOf(attachment.getWriterLogId());
+  private void replaceWriter() {
+    dropAttachment();
+    planner.replaceWriter();
   }
 
   private void detach() {
     if (hasAttachment()) {
-      attachment = AttachmentId.getDefaultInstance();
-      nextSearchNanos =
-          scheduler.getNanos() + REATTACH_NANOS.sampleDelay(failureCount++, scheduler.getRandom());
-      setState(State.DETACHED);
+      dropAttachment();
+      planner.postponeSearch();
     }
+  }
+
+  private void dropAttachment() {
+    attachment = AttachmentId.getDefaultInstance();
+    setState(State.DETACHED);
   }
 
   private void setState(State nextState) {

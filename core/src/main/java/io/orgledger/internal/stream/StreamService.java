@@ -119,6 +119,15 @@ public final class StreamService {
       sender.receiveAttachReply(message);
     } else if (message.hasProgress() && sender != null) {
       sender.receiveProgress(id, message.getProgress());
+    } else if (message.hasWriterStatus() && sender != null) {
+      sender.receiveStatus(message.getWriterStatus());
+    }
+  }
+
+  /** Reports that messages to or from the process of {@code logId} may have been lost. */
+  public void onMessagesLost(long logId) {
+    if (sender != null) {
+      sender.onMessagesLost(logId);
     }
   }
 

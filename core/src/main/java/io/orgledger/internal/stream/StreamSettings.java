@@ -11,7 +11,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param lateNanos time after which a slot is resent, and an unconfirmed batch gets a root commit
  * @param rootIntervalNanos time between two roots of an attached log; it detaches if idle this long
  * @param minWritesPerSecond load from which a log attaches
- * @param groupWritesPerSecond total load up to which a stream writer grants attachments
+ * @param groupWritesPerSecond the target of the total load of one stream; see {@link GroupLoad}
  */
 public record StreamSettings(
     String zone,

@@ -3,22 +3,15 @@ package io.orgledger.internal.stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.base.Text;
-import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AttachRequest;
 import io.orgledger.internal.proto.StreamMessage;
+import io.orgledger.internal.stream.WriterSelector.Candidate;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Asks the joined members for an attachment, in the rendezvous order of the zone. All holders of a
- * zone use the same order, and a writer with a full group refuses, so the number of streams follows
- * the load. The search ends at the holder's own log, which accepts it at any load.
- */
+/** Asks one candidate after another for an attachment, until one grants it. */
 final class WriterSearch {
   private static final long REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
@@ -26,7 +19,7 @@ final class WriterSearch {
   private final Scheduler scheduler;
   private final StreamPeers peers;
   private final String zone;
-  private final Queue<Long> candidates = new ArrayDeque<>();
+  private final Queue<Candidate> candidates = new ArrayDeque<>();
   private @Nullable AttachRequest request;
   private long sentNanos;
 
@@ -37,24 +30,15 @@ final class WriterSearch {
     this.zone = zone;
   }
 
-  /** Starts a search unless one is running. */
-  void startSearch(int writesPerSecond) {
-    if (request == null) {
-      candidates.clear();
-      candidates.addAll(rankWriters());
-      askNextCandidate(writesPerSecond);
-    }
+  boolean isRunning() {
+    return request != null;
   }
 
-  /** Returns the log ids of the possible stream writers, best first. */
-  List<Long> rankWriters() {
-    Map<Long, Long> logIdsByScore = new TreeMap<>();
-    for (Member member : peers.getView().getMembers()) {
-      if (member.state() == Member.State.JOINED) {
-        logIdsByScore.put(Text.computeHash(zone + "/" + member.name()), member.logId());
-      }
-    }
-    return List.copyOf(logIdsByScore.values());
+  /** Starts a search, which replaces a running one. */
+  void startSearch(List<Candidate> newCandidates, int writesPerSecond) {
+    candidates.clear();
+    candidates.addAll(newCandidates);
+    askNextCandidate(writesPerSecond);
   }
 
   /** Returns whether {@code reply} grants the current request, and continues after a refusal. */
@@ -76,7 +60,8 @@ final class WriterSearch {
 
   private void askNextCandidate(int writesPerSecond) {
     request = null;
-    if (candidates.isEmpty()) {
+    Candidate candidate = candidates.poll();
+    if (candidate == null) {
       return;
     }
     AttachRequest sent =
@@ -85,10 +70,11 @@ final class WriterSearch {
             .setLogId(logId)
             .setZone(zone)
             .setWritesPerSecond(writesPerSecond)
+            .setRequiresGroup(candidate.requiresGroup())
             .build();
     request = sent;
     sentNanos = scheduler.getNanos();
-    peers.sendMessage(candidates.remove(), StreamMessage.newBuilder().setAttachRequest(sent));
+    peers.sendMessage(candidate.logId(), StreamMessage.newBuilder().setAttachRequest(sent));
     scheduler.schedule(
         REPLY_TIMEOUT_NANOS,
         () -> {

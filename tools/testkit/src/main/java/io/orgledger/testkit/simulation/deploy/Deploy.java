@@ -15,7 +15,7 @@ public final class Deploy {
   /** From the start of a JVM to its first request to the store, on the median machine. */
   private static final Duration JVM_START_TIME = Duration.ofSeconds(4);
 
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration MAX_JOIN_TIME = Duration.ofSeconds(40);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 

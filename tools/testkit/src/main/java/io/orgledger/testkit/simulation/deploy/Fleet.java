@@ -83,6 +83,12 @@ final class Fleet {
     allReplicas.forEach(replica -> replica.getProcess().setMachine(getMachine(replica.getName())));
   }
 
+  void scaleMachines(double slowdown) {
+    machinesByName.replaceAll(
+        (name, machine) -> new Machine(machine.costs(), machine.slowdown() * slowdown));
+    enableCpuCosts();
+  }
+
   /** Returns the machine of all processes with {@code name}. */
   Machine getMachine(String name) {
     return machinesByName.computeIfAbsent(name, unused -> Machine.sampleReference(machineRandom));
@@ -96,6 +102,13 @@ final class Fleet {
   /** Returns the replicas that are ready, oldest first. */
   List<SimulatedReplica> getReadyReplicas() {
     return allReplicas.stream().filter(SimulatedReplica::isReady).toList();
+  }
+
+  /** Returns the running replicas whose streams have open attachments, oldest first. */
+  List<SimulatedReplica> getStreamWriters() {
+    return getLiveReplicas().stream()
+        .filter(replica -> replica.getMetric("stream_attachments") > 0)
+        .toList();
   }
 
   /** Returns the replica that acquired the key last, which may have stopped since. */

@@ -47,6 +47,16 @@ public final class FleetSimulation {
     }
   }
 
+  /** The ways in which a stream loses its writer. */
+  public enum WriterFault {
+    CRASH,
+    /** The writer stops for 3 s. */
+    PAUSE,
+    /** The writer loses its peers for 3 s. */
+    PARTITION,
+    DRAIN
+  }
+
   /**
    * What happened in one phase. The figures of the writes are final after {@link #finish}.
    *
@@ -139,6 +149,44 @@ public final class FleetSimulation {
         null);
   }
 
+  /** Applies {@code fault} to the oldest replica that writes a stream. */
+  public Phase runWriterFault(WriterFault fault) {
+    SimulatedReplica writer = fleet.getStreamWriters().get(0);
+    List<String> addresses =
+        fleet.getLiveReplicas().stream().map(SimulatedReplica::getAddress).toList();
+    return runPhase(
+        "writer " + fault.name().toLowerCase(Locale.ROOT),
+        () -> {
+          load.reportFailure(List.of(writer));
+          switch (fault) {
+            case CRASH -> writer.getProcess().crash();
+            case PAUSE -> writer.getProcess().pause();
+            case PARTITION -> world.getNetwork().partition(List.of(writer.getAddress()), addresses);
+            case DRAIN -> writer.drain(Deploy.DRAIN_TIMEOUT);
+          }
+          world.runFor(PAUSE_PERIOD);
+          if (fault == WriterFault.PAUSE) {
+            writer.getProcess().resume();
+          }
+          world.getNetwork().heal();
+        },
+        null);
+  }
+
+  /** Returns the number of streams that have open attachments. */
+  public int countStreams() {
+    return fleet.getStreamWriters().size();
+  }
+
+  /** Returns the sum of the series that start with {@code prefix}, over all replicas so far. */
+  public long sumMetric(String prefix) {
+    return fleet.sumMetric(prefix);
+  }
+
+  public void setWritesPerReplicaSecond(int writesPerReplicaSecond) {
+    load.setWritesPerReplicaSecond(writesPerReplicaSecond);
+  }
+
   /** A replica that was paused shortly before has few keys, and asks for a longer seal wait. */
   private SimulatedReplica selectTarget(Fault fault, List<SimulatedReplica> replicas) {
     if (fault == Fault.REPEATED_PAUSE
@@ -157,6 +205,11 @@ public final class FleetSimulation {
   /** Leaves each replica one part in {@code factor} of its core; initially 1. */
   public void setContention(double factor) {
     fleet.getLiveReplicas().forEach(replica -> replica.getProcess().setContention(factor));
+  }
+
+  /** Multiplies the CPU costs on all machines so far by {@code factor}. */
+  public void setSlowdown(double factor) {
+    fleet.scaleMachines(factor);
   }
 
   public SimulatedStore getStore() {

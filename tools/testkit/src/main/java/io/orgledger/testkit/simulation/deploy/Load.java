@@ -48,6 +48,7 @@ final class Load {
   private long faultNanos;
   private long nextWriteNanos;
   private long pendingCount;
+  private int writesPerReplicaSecond;
   private boolean stopped;
 
   Load(SimulatedWorld world, FleetSettings settings, Fleet fleet, RandomGenerator random) {
@@ -55,6 +56,7 @@ final class Load {
     this.settings = settings;
     this.fleet = fleet;
     this.random = random;
+    writesPerReplicaSecond = settings.writesPerReplicaSecond();
     counters = new Counters(settings.getKeyCount());
     handoffs = new HandoffRecorder(settings.getKeyCount(), fleet::getLatestMoveCause);
   }
@@ -90,6 +92,10 @@ final class Load {
     }
     nextWriteNanos = world.getNanos();
     runTick();
+  }
+
+  void setWritesPerReplicaSecond(int writesPerReplicaSecond) {
+    this.writesPerReplicaSecond = writesPerReplicaSecond;
   }
 
   /** Returns the statistics of the writes that begin between now and the next phase. */
@@ -150,7 +156,7 @@ final class Load {
     if (stopped) {
       return;
     }
-    double meanGapNanos = 1e9 / settings.writesPerReplicaSecond() / settings.replicaCount();
+    double meanGapNanos = 1e9 / writesPerReplicaSecond / settings.replicaCount();
     while (nextWriteNanos <= world.getNanos()) {
       nextWriteNanos += Math.round(meanGapNanos * random.nextExponential());
       Increment increment =
@@ -169,10 +175,10 @@ final class Load {
   private Consumer<Response> startWrite(Increment increment) {
     long startNanos = world.getNanos();
     PhaseStatistics startPhase = phase;
+    boolean followsFault =
+        !failedReplicas.isEmpty() && startNanos - faultNanos < FAULT_WINDOW_NANOS;
     boolean isFaultWrite =
-        !failedReplicas.isEmpty()
-            && startNanos - faultNanos < FAULT_WINDOW_NANOS
-            && failedReplicas.contains(fleet.getHolder(increment.keyIndex()));
+        followsFault && failedReplicas.contains(fleet.getHolder(increment.keyIndex()));
     pendingCount++;
     return response -> {
       pendingCount--;
@@ -181,6 +187,8 @@ final class Load {
       startPhase.getAllWrites().addLatency(latencyNanos);
       if (isFaultWrite) {
         startPhase.getFaultWrites().addLatency(latencyNanos);
+      } else if (followsFault) {
+        startPhase.getOtherKeyWrites().addLatency(latencyNanos);
       }
       if (!saved) {
         startPhase.countFailedWrite();

@@ -49,6 +49,7 @@ public final class PhaseReport {
     appendCosts(phase.dollarsPerMillionWrites());
     appendLatencies("all", writes.getAllWrites());
     appendLatencies("first second, failed keys", writes.getFaultWrites());
+    appendLatencies("first second, other keys", writes.getOtherKeyWrites());
     Deploy deploy = phase.deploy();
     if (deploy == null) {
       appendProfile("all", phase.busyProfile());

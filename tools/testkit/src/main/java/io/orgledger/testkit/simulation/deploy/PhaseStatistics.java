@@ -12,6 +12,7 @@ public final class PhaseStatistics {
   private final Latencies handoffWrites = new Latencies();
   private final Latencies bracketedWrites = new Latencies();
   private final Latencies faultWrites = new Latencies();
+  private final Latencies otherKeyWrites = new Latencies();
   private final Map<MoveCause, Latencies> handoffWritesByCause = new EnumMap<>(MoveCause.class);
   private final Map<MoveCause, Latencies> bracketedWritesByCause = new EnumMap<>(MoveCause.class);
   private long failedWriteCount;
@@ -41,6 +42,11 @@ public final class PhaseStatistics {
   /** Returns the writes to the keys of failed replicas in the first second of the failure. */
   public Latencies getFaultWrites() {
     return faultWrites;
+  }
+
+  /** Returns the writes to all other keys in the first second of the failure. */
+  public Latencies getOtherKeyWrites() {
+    return otherKeyWrites;
   }
 
   public long getFailedWriteCount() {

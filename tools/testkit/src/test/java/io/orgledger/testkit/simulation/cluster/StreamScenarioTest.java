@@ -16,6 +16,7 @@ import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -434,15 +435,63 @@ class StreamScenarioTest {
   }
 
   @Test
-  void followsBetterWriterThatJoins() {
+  void followsBetterWriterThatJoinsAtLevel2() {
+    world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
     cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS));
     SimulatedReplica holder = scenario.startReplica("a");
     scenario.saveWrites(holder, 20);
 
     SimulatedReplica writer = scenario.startReplica("c");
-    scenario.saveWrites(holder, 20);
+    submitWrites(holder, 140);
 
     assertThat(getRoot(holder).getAttachment().getWriterLogId()).isEqualTo(writer.getLogId());
+  }
+
+  @Test
+  void keepsWriterWhenBetterOneJoinsAndAttachesJoinerBeforeItsFirstWrite() {
+    cluster.setReplicaSettings(settings -> settings.withStream(RARE_ROOTS).withDefaultStandby());
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.startReplica("b");
+    world.runFor(Duration.ofSeconds(6));
+    submitWrites(holder, 20);
+    AttachmentId attachment = getRoot(holder).getAttachment();
+
+    SimulatedReplica joiner = cluster.startReplica("c", "c");
+    submitWrites(holder, 90);
+
+    assertThat(joiner.getHeldKeyCount()).isZero();
+    assertThat(getRoot(joiner).getAttachment().getWriterLogId())
+        .isEqualTo(attachment.getWriterLogId())
+        .isNotZero();
+    submitWrites(holder, 150);
+    assertThat(getRoot(holder).getAttachment()).isEqualTo(attachment);
+  }
+
+  @Test
+  void attachesWritersToEachOther() {
+    StreamSettings smallGroups =
+        new StreamSettings(
+            ZONE, MILLISECONDS.toNanos(10), SECONDS.toNanos(5), SECONDS.toNanos(6), 0, 100);
+    cluster.setReplicaSettings(settings -> settings.withStream(smallGroups));
+    List<SimulatedReplica> replicas = Stream.of("a", "b", "c").map(scenario::startReplica).toList();
+    List<String> keys =
+        List.of(KEY, KEY_OF_B, Scenario.findKeys("c", "a", "b").findFirst().orElseThrow());
+
+    for (int count = 0; count < 400; count++) {
+      for (int index = 0; index < 3; index++) {
+        cluster.submitWrite(
+            replicas.get(index), scenario.createWrite(keys.get(index)), Scenario.TIMEOUT);
+      }
+      world.runFor(Duration.ofMillis(18));
+    }
+
+    assertThat(replicas)
+        .filteredOn(replica -> replica.getMetric("stream_attachments") > 0)
+        .hasSize(2)
+        .allSatisfy(
+            writer ->
+                assertThat(getRoot(writer).getAttachment().getWriterLogId())
+                    .isNotIn(writer.getLogId(), 0L));
   }
 
   @Test

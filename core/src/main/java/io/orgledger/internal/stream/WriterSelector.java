@@ -1,0 +1,159 @@
+package io.orgledger.internal.stream;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.WriterStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides which writers one log asks for an attachment, from the statuses that the writers of its
+ * zone announce. The oldest streams that suffice for the zone's load are retained, and the holders
+ * of the others move to them. If all retained streams refuse, every holder asks the members in the
+ * same rendezvous order, so they open one new stream together. See
+ * journal/decisions/commit/writer-choice.md.
+ */
+final class WriterSelector {
+  /** A killed writer is sealed within this time. */
+  private static final long UNREACHABLE_NANOS = SECONDS.toNanos(2);
+
+  private final long logId;
+  private final Scheduler scheduler;
+  private final StreamPeers peers;
+  private final StreamSettings settings;
+  private final Map<Long, Entry> entriesByLogId = new HashMap<>();
+
+  /**
+   * A member to ask.
+   *
+   * @param requiresGroup whether it must refuse unless it has other attachments
+   */
+  record Candidate(long logId, boolean requiresGroup) {}
+
+  private record Entry(WriterStatus status, long expiryNanos) {}
+
+  WriterSelector(long logId, Scheduler scheduler, StreamPeers peers, StreamSettings settings) {
+    this.logId = logId;
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.settings = settings;
+  }
+
+  void recordStatus(WriterStatus status) {
+    if (status.getZone().equals(settings.zone())) {
+      entriesByLogId.put(
+          status.getLogId(), new Entry(status, scheduler.getNanos() + status.getValidNanos()));
+    }
+  }
+
+  /** Treats {@code writerLogId} as unavailable for some seconds, or until its next status. */
+  void recordUnreachable(long writerLogId) {
+    recordStatus(
+        WriterStatus.newBuilder()
+            .setLogId(writerLogId)
+            .setZone(settings.zone())
+            .setUnavailable(true)
+            .setValidNanos(UNREACHABLE_NANOS)
+            .build());
+  }
+
+  /** Returns whether {@code writerLogId} is joined, and not known to drain or to be unreachable. */
+  boolean isAvailable(long writerLogId) {
+    Member member = peers.getView().findMember(writerLogId);
+    Entry entry = entriesByLogId.get(writerLogId);
+    return member != null
+        && member.state() == Member.State.JOINED
+        && (entry == null || isExpired(entry) || !entry.status().getUnavailable());
+  }
+
+  /**
+   * Returns the retained streams with capacity for {@code load}, least loaded first. The log's own
+   * stream is last, since the seal of a crashed writer's log would have to scan its slots.
+   */
+  List<Candidate> listRetainedWriters(GroupLoad load) {
+    return selectRetained(listGroups()).stream()
+        .filter(status -> getLoad(status).add(load).isWithinGrantLimit(settings))
+        .sorted(
+            Comparator.comparing((WriterStatus status) -> status.getLogId() == logId)
+                .thenComparingDouble(status -> getLoad(status).computeUtilization(settings)))
+        .map(status -> new Candidate(status.getLogId(), /* requiresGroup= */ true))
+        .toList();
+  }
+
+  /** Returns the retained streams, and then the members that could open a stream. */
+  List<Candidate> listAllWriters(GroupLoad load) {
+    List<Candidate> candidates = new ArrayList<>(listRetainedWriters(load));
+    // The log's own writer accepts it at any load.
+    rankMembers().stream()
+        .filter(member -> member.logId() == logId || load.isWithinGrantLimit(settings))
+        .forEach(candidates::add);
+    return candidates;
+  }
+
+  /** Returns the streams to which a log that is attached to {@code writerLogId} should move. */
+  List<Candidate> listBetterWriters(long writerLogId, GroupLoad load) {
+    List<WriterStatus> groups = listGroups();
+    boolean isSurplus =
+        groups.subList(selectRetained(groups).size(), groups.size()).stream()
+            .anyMatch(status -> status.getLogId() == writerLogId);
+    return isSurplus || writerLogId == logId
+        ? listRetainedWriters(load).stream()
+            .filter(candidate -> candidate.logId() != writerLogId)
+            .toList()
+        : List.of();
+  }
+
+  /**
+   * Returns the members that precede {@code writerLogId} in the rendezvous order. At feature level
+   * 2 no writer announces its status, and groups merge by filling the writers in that order.
+   */
+  List<Candidate> listPrecedingMembers(long writerLogId) {
+    return rankMembers().stream().takeWhile(member -> member.logId() != writerLogId).toList();
+  }
+
+  private List<Candidate> rankMembers() {
+    Map<Long, Candidate> candidatesByScore = new TreeMap<>();
+    for (Member member : peers.getView().getMembers()) {
+      if (isAvailable(member.logId())) {
+        candidatesByScore.put(
+            Text.computeHash(settings.zone() + "/" + member.name()),
+            new Candidate(member.logId(), /* requiresGroup= */ false));
+      }
+    }
+    return List.copyOf(candidatesByScore.values());
+  }
+
+  /** Returns the available writers that have attachments, oldest group first. */
+  private List<WriterStatus> listGroups() {
+    entriesByLogId.values().removeIf(this::isExpired);
+    return entriesByLogId.values().stream()
+        .map(Entry::status)
+        .filter(status -> status.getAttachmentCount() > 0 && isAvailable(status.getLogId()))
+        .sorted(
+            Comparator.comparingLong(WriterStatus::getStartMillis)
+                .thenComparingLong(WriterStatus::getLogId))
+        .toList();
+  }
+
+  private List<WriterStatus> selectRetained(List<WriterStatus> groups) {
+    GroupLoad total =
+        groups.stream().map(WriterSelector::getLoad).reduce(GroupLoad.EMPTY, GroupLoad::add);
+    return groups.subList(
+        0, (int) Math.min(groups.size(), Math.ceil(total.computeUtilization(settings))));
+  }
+
+  private boolean isExpired(Entry entry) {
+    return scheduler.getNanos() - entry.expiryNanos() > 0;
+  }
+
+  private static GroupLoad getLoad(WriterStatus status) {
+    return new GroupLoad(status.getWritesPerSecond(), status.getAttachmentCount());
+  }
+}

@@ -1,0 +1,67 @@
+package io.orgledger.testkit.simulation.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
+import io.orgledger.testkit.simulation.deploy.FleetSimulation.WriterFault;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The number of streams, and what a change of their writers costs the other replicas. */
+@Tag("slow")
+class WriterChoiceFleetTest {
+  private static final String ROOT_COUNT = "log_commits_total";
+
+  @Test
+  void followsLoadWithinSecondsWithoutOscillation() {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 12, /* writesPerSecond= */ 1200);
+    assertStreamCountSettles(simulation, 2);
+
+    simulation.setWritesPerReplicaSecond(100);
+    assertStreamCountSettles(simulation, 1);
+
+    simulation.setWritesPerReplicaSecond(1200);
+    assertStreamCountSettles(simulation, 2);
+    simulation.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CRASH, 170, 4", "DRAIN, 130, 3", "PAUSE, 250, 25", "PARTITION, 250, 25"})
+  void boundsDelayOfOtherReplicasWhenWriterIsLost(
+      WriterFault fault, int maxP99Millis, int maxRootsPerReplica) {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 8, /* writesPerSecond= */ 200);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+    long startRootCount = simulation.sumMetric(ROOT_COUNT);
+
+    Phase phase = simulation.runWriterFault(fault);
+
+    assertThat((simulation.sumMetric(ROOT_COUNT) - startRootCount) / 8)
+        .as("root commits per replica")
+        .isLessThanOrEqualTo(maxRootsPerReplica);
+    simulation.finish();
+    assertThat(phase.writes().getOtherKeyWrites().getPercentileMillis(99)).isLessThan(maxP99Millis);
+  }
+
+  /** A holder commits a root every 2 s, and at least one more for each change of its writer. */
+  private static void assertStreamCountSettles(FleetSimulation simulation, int expectedCount) {
+    simulation.runSteadyLoad(Duration.ofSeconds(4));
+    assertThat(simulation.countStreams()).isEqualTo(expectedCount);
+    long startRootCount = simulation.sumMetric(ROOT_COUNT);
+
+    simulation.runSteadyLoad(Duration.ofSeconds(4));
+
+    assertThat(simulation.countStreams()).isEqualTo(expectedCount);
+    assertThat(simulation.sumMetric(ROOT_COUNT) - startRootCount).isLessThanOrEqualTo(2 * 12 + 2);
+  }
+
+  private static FleetSimulation startFleet(int replicaCount, int writesPerSecond) {
+    var simulation =
+        new FleetSimulation(
+            1, new FleetSettings(replicaCount, 100, writesPerSecond, Duration.ZERO), 1);
+    simulation.setSlowdown(0.25);
+    return simulation;
+  }
+}
