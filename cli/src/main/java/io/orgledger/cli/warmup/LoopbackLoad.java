@@ -1,5 +1,7 @@
 package io.orgledger.cli.warmup;
 
+import static java.util.stream.Collectors.joining;
+
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -16,6 +18,7 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Sends writes and a few reads to a temporary replica, in a closed loop. It uses the same HTTP
@@ -25,21 +28,22 @@ final class LoopbackLoad {
   static final String API_TOKEN = "warm-up";
 
   private static final int READ_PERIOD = 50;
+  private static final int LARGE_WRITE_COUNT = 500;
+  private static final String LARGE_ID_PREFIX = "x".repeat(120);
 
   private final Vertx vertx;
   private final HttpClient client;
   private final WarmUp.Size size;
-  private final long deadlineNanos;
   private final String timestamp = Instant.now().toString();
 
   // Confined to the event loop.
   private int sentCount;
   private int remainingCount;
+  private long deadlineNanos;
 
-  LoopbackLoad(Vertx vertx, URI url, WarmUp.Size size, long deadlineNanos) {
+  LoopbackLoad(Vertx vertx, URI url, WarmUp.Size size) {
     this.vertx = vertx;
     this.size = size;
-    this.deadlineNanos = deadlineNanos;
     client =
         vertx.createHttpClient(
             new HttpClientOptions().setDefaultHost(url.getHost()).setDefaultPort(url.getPort()),
@@ -47,11 +51,12 @@ final class LoopbackLoad {
   }
 
   /** Sends {@code requestCount} requests, or fewer if the deadline passes. */
-  Future<?> sendRequests(int requestCount) {
+  Future<?> sendRequests(int requestCount, long deadlineNanos) {
     Promise<Void> done = Promise.promise();
     vertx.runOnContext(
         unused -> {
           remainingCount = requestCount;
+          this.deadlineNanos = deadlineNanos;
           List<Future<Void>> loops = new ArrayList<>();
           for (int index = 0; index < size.connectionCount; index++) {
             Promise<Void> loop = Promise.promise();
@@ -61,6 +66,15 @@ final class LoopbackLoad {
           Future.join(loops).<Void>mapEmpty().onComplete(done);
         });
     return done.future();
+  }
+
+  /** Sends one request whose writes to {@code key} are too large for a root, and go to a run. */
+  Future<?> sendLargeWrites(String key) {
+    String events =
+        IntStream.range(0, LARGE_WRITE_COUNT)
+            .mapToObj(index -> encodeEvent(LARGE_ID_PREFIX + index, key))
+            .collect(joining(","));
+    return sendRequest(HttpMethod.POST, "/v1/events", encodeBatch(events));
   }
 
   private void sendNextRequest(Promise<Void> loop) {
@@ -75,18 +89,23 @@ final class LoopbackLoad {
     Future<Buffer> response =
         index > size.keyCount && index % READ_PERIOD == 0
             ? sendRequest(HttpMethod.GET, "/v1/orgs/" + key + "/usage", "")
-            : sendRequest(HttpMethod.POST, "/v1/events", encodeEvent(index, key));
+            : sendRequest(
+                HttpMethod.POST, "/v1/events", encodeBatch(encodeEvent("event-" + index, key)));
     response.onSuccess(unused -> sendNextRequest(loop)).onFailure(loop::fail);
   }
 
-  private String encodeEvent(int index, String key) {
-    return "{\"events\":[{\"id\":\"event-"
-        + index
+  private static String encodeBatch(String events) {
+    return "{\"events\":[" + events + "]}";
+  }
+
+  private String encodeEvent(String id, String key) {
+    return "{\"id\":\""
+        + id
         + "\",\"org\":\""
         + key
         + "\",\"meter\":\"calls\",\"quantity\":7,\"timestamp\":\""
         + timestamp
-        + "\"}]}";
+        + "\"}";
   }
 
   private Future<Buffer> sendRequest(HttpMethod method, String path, String body) {

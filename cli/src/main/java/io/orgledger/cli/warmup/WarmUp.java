@@ -2,6 +2,7 @@ package io.orgledger.cli.warmup;
 
 import io.orgledger.api.Replica;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.server.LedgerServer;
 import io.orgledger.server.ServerSettings;
@@ -13,14 +14,16 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has the JVM link and compile the write, forwarding, commit and handoff paths before a replica
  * joins. Two temporary replicas serve writes on an in-memory store on loopback, and then one hands
- * its keys to the other. It never touches the real bucket. journal/decisions/operations/warm-up.md
- * has the measurements.
+ * its keys to the other. While the real replica starts, that other one is killed, and a third takes
+ * over. It never touches the real bucket. journal/decisions/operations/warm-up.md has the
+ * measurements.
  */
 public final class WarmUp implements AutoCloseable {
   static final String HOST = "127.0.0.1";
@@ -28,7 +31,16 @@ public final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** Placement prefers warm-up-1 to warm-up-3 for this key. */
+  static final String KEY_OF_FIRST_REPLICA = "org-0";
+
+  /** Enough for a fence to read several segments. */
+  private static final int MIN_SEGMENT_COUNT = 8;
+
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
+
+  /** The first replica after the handoff, and the load, which enters at the drained replica. */
+  record Fleet(StoreLocation store, Replica holder, LoopbackLoad load) {}
 
   /** The amount of work. */
   public enum Size {
@@ -60,18 +72,30 @@ public final class WarmUp implements AutoCloseable {
 
   /** Runs the warm-up. A failure is only logged, since a cold replica is slower but correct. */
   public static void run(Size size) {
-    LOG.info(
-        "warming up: the replicas warm-up-1 and warm-up-2 are temporary, on a store in memory");
+    LOG.info("warming up: the replicas warm-up-1 to warm-up-3 are temporary, on a store in memory");
     WarmUp warmUp = new WarmUp();
-    try {
-      warmUp.exercisePaths(size, size.timeLimit);
-    } catch (RuntimeException e) {
-      LOG.warn("the warm-up failed, so the first requests will be slow: {}", e.toString());
-    }
-    // Closing overlaps with the store requests of the real start.
-    Thread closer = new Thread(warmUp::close, "warm-up-close");
-    closer.setDaemon(true);
-    closer.start();
+    // The failover mostly waits for timers, and no key of the real replica needs it this early.
+    var unusedEnd =
+        CompletableFuture.completedFuture(size)
+            .thenApply(unused -> warmUp.exercisePaths(size, size.timeLimit))
+            .thenApplyAsync(fleet -> warmUp.exerciseFailover(fleet, size), WarmUp::startDaemon)
+            .whenCompleteAsync(
+                (successor, failure) -> {
+                  if (failure != null) {
+                    LOG.warn(
+                        "the warm-up failed, so the first requests or the first failover will be slow: {}",
+                        String.valueOf(failure.getCause()));
+                  }
+                  warmUp.close();
+                  LOG.info("the warm-up has ended");
+                },
+                WarmUp::startDaemon);
+  }
+
+  private static void startDaemon(Runnable task) {
+    Thread thread = new Thread(task, "warm-up");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   @Override
@@ -79,20 +103,43 @@ public final class WarmUp implements AutoCloseable {
     closeActions.forEach(Runnable::run);
   }
 
-  /** Returns the temporary replica that holds all keys at the end. */
-  Replica exercisePaths(Size size, Duration timeLimit) {
+  Fleet exercisePaths(Size size, Duration timeLimit) {
     long deadlineNanos = System.nanoTime() + timeLimit.toNanos();
     Vertx vertx = EventLoops.newVertx(1);
     closeActions.push(() -> EventLoops.waitFor(vertx.close()));
     StoreLocation store = LoopbackStore.start(vertx);
     Replica successor = startReplica("warm-up-1", store);
     Replica holder = startReplica("warm-up-2", store);
-    var load = new LoopbackLoad(vertx, startServer(holder), size, deadlineNanos);
-    EventLoops.waitFor(load.sendRequests(size.keyCount));
-    Future<?> laterRequests = load.sendRequests(size.requestCount - size.keyCount);
+    var load = new LoopbackLoad(vertx, startServer(holder), size);
+    EventLoops.waitFor(load.sendRequests(size.keyCount, deadlineNanos));
+    Future<?> laterRequests = load.sendRequests(size.requestCount - size.keyCount, deadlineNanos);
     holder.handOffKeys(TIMEOUT);
     EventLoops.waitFor(laterRequests);
+    return new Fleet(store, successor, load);
+  }
+
+  /**
+   * Kills the holder while its log has a run and is attached to its own stream, and returns its
+   * successor. journal/decisions/membership/fast-failover.md has the gain.
+   */
+  Replica exerciseFailover(Fleet fleet, Size size) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    Replica holder = fleet.holder();
+    LoopbackLoad load = fleet.load();
+    // Before the successor joins, the holder has every key.
+    EventLoops.waitFor(load.sendLargeWrites(KEY_OF_FIRST_REPLICA));
+    Replica successor = startReplica("warm-up-3", fleet.store());
+    long endSegmentCount = getSegmentCount(holder) + MIN_SEGMENT_COUNT;
+    while (getSegmentCount(holder) < endSegmentCount && System.nanoTime() - deadlineNanos < 0) {
+      EventLoops.waitFor(load.sendRequests(size.connectionCount, deadlineNanos));
+    }
+    ((EmbeddedReplica) holder).abort();
+    EventLoops.waitFor(load.sendRequests(2 * size.keyCount, deadlineNanos));
     return successor;
+  }
+
+  private static long getSegmentCount(Replica replica) {
+    return replica.getMetrics().join().getOrDefault("stream_segments_total", 0L);
   }
 
   private Replica startReplica(String name, StoreLocation store) {
@@ -100,6 +147,8 @@ public final class WarmUp implements AutoCloseable {
         Replica.newBuilder()
             .setName(name)
             .setStore(store)
+            // Alone in its zone, a replica writes its own stream.
+            .setZone(name)
             .setStartTimeout(TIMEOUT)
             .setCommitInterval(Duration.ZERO)
             .setSlowCommandThreshold(TIMEOUT)

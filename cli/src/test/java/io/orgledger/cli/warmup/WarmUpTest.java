@@ -13,7 +13,7 @@ final class WarmUpTest {
   @Test
   void savesWritesAndHandsOffKeys() {
     try (WarmUp warmUp = new WarmUp()) {
-      Replica successor = warmUp.exercisePaths(WarmUp.Size.SHORT, Duration.ofSeconds(30));
+      Replica successor = warmUp.exercisePaths(WarmUp.Size.SHORT, Duration.ofSeconds(30)).holder();
 
       assertThat(successor.getRecentHandoffs().join())
           .extracting(Handoff::cause)
@@ -21,6 +21,20 @@ final class WarmUpTest {
       assertThat(successor.getMetrics().join())
           .containsEntry("held_keys", (long) WarmUp.Size.SHORT.keyCount)
           .containsEntry("store_failures_total", 0L);
+    }
+  }
+
+  @Test
+  void takesOverKeysOfKilledStreamWriter() {
+    try (WarmUp warmUp = new WarmUp()) {
+      WarmUp.Fleet fleet = warmUp.exercisePaths(WarmUp.Size.SHORT, Duration.ofSeconds(30));
+
+      Replica successor = warmUp.exerciseFailover(fleet, WarmUp.Size.SHORT);
+
+      assertThat(successor.getRecentHandoffs().join())
+          .filteredOn(handoff -> handoff.key().equals(WarmUp.KEY_OF_FIRST_REPLICA))
+          .extracting(Handoff::cause)
+          .containsExactly("sealed");
     }
   }
 }
