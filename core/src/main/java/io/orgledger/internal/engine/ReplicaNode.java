@@ -427,8 +427,9 @@ public final class ReplicaNode implements ReplicaProtocol {
     }
 
     @Override
-    public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
-      streams.fenceAttachment(root, store, callback);
+    public void fenceAttachment(
+        Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
+      streams.fenceAttachment(root, store, isUrgent, callback);
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class RootRegister {
    *
    * @param fencedBatches the result of fencing the root's attachment, if it has one (rule 16)
    */
-  public void sealRoot(
+  public PendingSwap sealRoot(
       StoredRoot previous,
       List<StreamBatch> fencedBatches,
       String sealedBy,
@@ -67,7 +67,7 @@ public final class RootRegister {
             .setState(LogState.LOG_STATE_SEALED)
             .setSealedBy(sealedBy)
             .build();
-    putRoot(previous, sealed, hedgeDelayNanos, callback);
+    return putRoot(previous, sealed, hedgeDelayNanos, callback);
   }
 
   /** Replaces the records of the sealed root {@code previous} by those that rule 9 still needs. */

@@ -24,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for the life of one open log, which members are pinged, suspected and sealed. */
-final class FailureDetector {
+final class FailureDetector implements RootWatch.Policy {
   private static final int FINGER_PING_INTERVAL_TICKS = 10;
 
   /** Each member that is presumed dead extends the monitored part of the ring by this many. */
@@ -32,6 +32,16 @@ final class FailureDetector {
 
   /** Time for a relayed ping, and for the last put of a killed process to land. */
   private static final long REFUSAL_WAIT_NANOS = MILLISECONDS.toNanos(70);
+
+  /**
+   * A read this long before the end of that wait finds the last put, and rarely delays the seal.
+   */
+  private static final long LAST_READ_LEAD_NANOS = MILLISECONDS.toNanos(30);
+
+  /**
+   * Time for a fence with tombstones. It ends the stream of a writer that stalls almost too long.
+   */
+  private static final int FENCE_LEAD_TICKS = 2;
 
   /** Members other than ring monitors wait for 1 to 2 times this, so that few read the root. */
   private static final int NON_MONITOR_DELAY_TICKS = 15;
@@ -186,12 +196,24 @@ final class FailureDetector {
     overlay
         .getPeers()
         .forEach(peer -> links.pingOnce(links.getLink(peer), /* reportsPartition= */ false));
-    scheduler.schedule(
-        (rank + 1) * REFUSAL_WAIT_NANOS,
+    long waitNanos = (rank + 1) * REFUSAL_WAIT_NANOS;
+    scheduleWhileRefused(watch, waitNanos - LAST_READ_LEAD_NANOS, watch::readRoot);
+    scheduleWhileRefused(
+        watch,
+        waitNanos,
         () -> {
-          if (watch.equals(watches.get(logId)) && link.refused) {
-            refusalAckCounts.put(logId, ackCount);
-            watch.readRoot();
+          refusalAckCounts.put(logId, ackCount);
+          watch.sealIfDue();
+        });
+  }
+
+  private void scheduleWhileRefused(RootWatch watch, long delayNanos, Runnable task) {
+    long logId = watch.link.logId;
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (watch.equals(watches.get(logId)) && watch.link.refused && table.isLive(logId)) {
+            task.run();
           }
         });
   }
@@ -257,6 +279,7 @@ final class FailureDetector {
         // may be alive and watching this replica's root.
         heartbeat.requestCommit();
       }
+      watch.sealIfDue();
       if (readCount < MAX_CONCURRENT_READ_COUNT && watch.isReadDue()) {
         readCount++;
         watch.readRoot();
@@ -269,15 +292,15 @@ final class FailureDetector {
     if (watch == null) {
       long silenceStartTick = clock.getTick() - link.getSilentTicks(clock.getTick());
       boolean isMutual = silenceStartTick - link.lastNeighborPingTick <= MUTUAL_PING_TICKS;
-      watch =
-          new RootWatch(clock, sealer, challenge, heartbeat, this::findSealReason, link, isMutual);
+      watch = new RootWatch(clock, sealer, challenge, heartbeat, this, link, isMutual);
       watches.put(link.logId, watch);
       metrics.getCounter("suspicions_total").increment();
     }
     return watch;
   }
 
-  private LogSealer.@Nullable Reason findSealReason(RootWatch watch) {
+  @Override
+  public LogSealer.@Nullable Reason findSealReason(RootWatch watch) {
     Link link = watch.link;
     Long refusalAckCount = refusalAckCounts.get(link.logId);
     if (link.refused
@@ -287,6 +310,20 @@ final class FailureDetector {
         && reachesHalfOfPeers(refusalAckCount)) {
       return LogSealer.Reason.REFUSED;
     }
+    return isSilent(link) && getRemainingTicks(watch) <= 0 ? LogSealer.Reason.SUSPECTED : null;
+  }
+
+  @Override
+  public boolean expectsSeal(RootWatch watch) {
+    Link link = watch.link;
+    return findNeighborRank(link.logId) == 0
+        && ((link.refused && !watch.hasAdvancedTwice() && isRefusalConclusive(link))
+            || (isSilent(link) && getRemainingTicks(watch) <= FENCE_LEAD_TICKS));
+  }
+
+  /** Returns for how many more healthy ticks the root of a silent member must stay unchanged. */
+  private long getRemainingTicks(RootWatch watch) {
+    Link link = watch.link;
     // Monitors act one after another, so that one put usually suffices.
     int rank = findNeighborRank(link.logId);
     long stalledTicks =
@@ -294,7 +331,7 @@ final class FailureDetector {
             - link.sealWaitExtensionTicks
             - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
     long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
-    return isSilent(link) && stalledTicks >= waitTicks ? LogSealer.Reason.SUSPECTED : null;
+    return waitTicks - stalledTicks;
   }
 
   /** Returns false if the refusal may come from a firewall, or from an outdated DNS record. */

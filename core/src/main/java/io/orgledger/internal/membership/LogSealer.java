@@ -24,6 +24,7 @@ import io.orgledger.internal.stream.SlotScan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -137,47 +138,72 @@ final class LogSealer {
 
   /** Seals the log if its root is still {@code expected}, and reports the status afterwards. */
   void sealIfUnchanged(long logId, Open expected, Reason reason, Consumer<RootStatus> callback) {
+    RootFence fence = startFence(expected, storeClient, /* isUrgent= */ false);
+    finishSeal(logId, fence, reason, callback);
+  }
+
+  /**
+   * Starts the fence of a suspect's root. It ends without a result once {@code isNeeded} is false,
+   * or another replica's seal is known.
+   */
+  RootFence startFence(long logId, Open expected, BooleanSupplier isNeeded, boolean isUrgent) {
+    return startFence(
+        expected,
+        storeClient.createScopedClient(() -> isNeeded.getAsBoolean() && table.isLive(logId)),
+        isUrgent);
+  }
+
+  private RootFence startFence(Open expected, StoreClient client, boolean isUrgent) {
+    RootFence fence = new RootFence(new StoredRoot(expected.root(), expected.etag()));
     if (!expected.root().hasAttachment()) {
-      putSeal(logId, expected, List.of(), reason, callback);
-      return;
+      fence.createCallback().onBatches().accept(List.of());
+    } else {
+      host.get().fenceAttachment(expected.root(), client, isUrgent, fence.createCallback());
     }
-    host.get()
-        .fenceAttachment(
-            expected.root(),
-            storeClient,
-            new SlotScan.Callback(
-                batches -> putSeal(logId, expected, batches, reason, callback),
-                damage -> callback.accept(reportUnreadable(logId, damage))));
+    return fence;
+  }
+
+  /** Like {@link #sealIfUnchanged}, for the root of a {@code fence} that has started. */
+  void finishSeal(long logId, RootFence fence, Reason reason, Consumer<RootStatus> callback) {
+    fence.awaitResult(
+        new SlotScan.Callback(
+            batches -> putSeal(logId, fence.root, batches, reason, callback),
+            damage -> callback.accept(reportUnreadable(logId, damage))));
   }
 
   private void putSeal(
       long logId,
-      Open expected,
+      StoredRoot expected,
       List<StreamBatch> fencedBatches,
       Reason reason,
       Consumer<RootStatus> callback) {
-    register.sealRoot(
-        new StoredRoot(expected.root(), expected.etag()),
-        fencedBatches,
-        settings.name(),
-        HEDGE_DELAY_NANOS,
-        result -> {
-          if (result instanceof Superseded superseded) {
-            callback.accept(decodeRoot(logId, superseded.current()));
-            return;
-          }
-          getSealCounter(reason).increment();
-          table.advanceState(logId, Member.State.SEALED);
-          Member member = requireNonNull(table.findMember(logId));
-          LOGGER.info(
-              "replica {} sealed log {} of replica {}: reason={}",
-              settings.name(),
-              formatLogId(logId),
-              member.name(),
-              reason.label);
-          onSealed.accept(member);
-          callback.accept(new Ended(/* retired= */ false));
-        });
+    StoreClient.PendingSwap swap =
+        register.sealRoot(
+            expected,
+            fencedBatches,
+            settings.name(),
+            HEDGE_DELAY_NANOS,
+            result -> {
+              if (result instanceof Superseded superseded) {
+                callback.accept(decodeRoot(logId, superseded.current()));
+                return;
+              }
+              getSealCounter(reason).increment();
+              table.advanceState(logId, Member.State.SEALED);
+              Member member = requireNonNull(table.findMember(logId));
+              LOGGER.info(
+                  "replica {} sealed log {} of replica {}: reason={}",
+                  settings.name(),
+                  formatLogId(logId),
+                  member.name(),
+                  reason.label);
+              onSealed.accept(member);
+              callback.accept(new Ended(/* retired= */ false));
+            });
+    if (reason == Reason.REFUSED || reason == Reason.SUSPECTED) {
+      // The faster of two puts has half the p99 of one.
+      swap.sendAttempt();
+    }
   }
 
   /** Seals the log even if it advances. {@code onDone} also runs if the root is unreadable. */

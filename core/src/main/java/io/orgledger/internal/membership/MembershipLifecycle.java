@@ -65,8 +65,9 @@ public interface MembershipLifecycle extends Membership {
     /** Asks a stream writer to close {@code attachment}, so that its holder commits roots again. */
     void closeAttachment(AttachmentId attachment);
 
-    /** Fences the attachment that {@code root} names, before that root is sealed (rule 16). */
-    void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback);
+    /** See {@code StreamService.fenceAttachment}. */
+    void fenceAttachment(
+        Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback);
 
     /** Sets the value that later roots publish. */
     void setReachability(Reachability reachability);

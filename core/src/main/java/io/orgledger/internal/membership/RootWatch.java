@@ -21,6 +21,9 @@ final class RootWatch {
   interface Policy {
     /** Returns why the log may be sealed if its root is unchanged, or null if it may not. */
     LogSealer.@Nullable Reason findSealReason(RootWatch watch);
+
+    /** Returns whether this replica is the first to seal, and may do so by the end of a fence. */
+    boolean expectsSeal(RootWatch watch);
   }
 
   final Link link;
@@ -38,6 +41,10 @@ final class RootWatch {
   private final Policy policy;
 
   private LogSealer.@Nullable Open baseline;
+
+  /** The fence of {@link #baseline}, from its start until the outcome of its seal. */
+  private @Nullable RootFence fence;
+
   private long firstSequence;
   private long baselineTick;
   private long lastReadTick = NEVER;
@@ -52,6 +59,7 @@ final class RootWatch {
   private boolean requestInFlight;
   private boolean readRequested;
   private boolean unreadable;
+  private boolean wasUnreadable;
   private boolean cancelled;
 
   RootWatch(
@@ -124,7 +132,7 @@ final class RootWatch {
         (isMutual && isAdvancing())
             || (getPublishedReachability().getMemberCount() > 0 && !isPresumedDead());
     int intervalTicks = isInPartition ? 1 : isMutual ? FAST_POLL_TICKS : SLOW_POLL_TICKS;
-    return !requestInFlight && (ageTicks >= intervalTicks || policy.findSealReason(this) != null);
+    return !requestInFlight && ageTicks >= intervalTicks;
   }
 
   /** Reads the root now, or after the request in flight. */
@@ -140,23 +148,55 @@ final class RootWatch {
     sealer.readRoot(link.logId, baseline, this::onRootStatus);
   }
 
+  /**
+   * Starts the fence or the seal that is due. The seal needs no further read, since its put fails
+   * if the root has changed. With a request in flight, its response repeats this call.
+   */
+  void sealIfDue() {
+    LogSealer.Open root = baseline;
+    if (root == null || requestInFlight || unreadable || cancelled) {
+      return;
+    }
+    LogSealer.Reason reason = policy.findSealReason(this);
+    boolean isUrgent = !wasUnreadable && policy.expectsSeal(this);
+    if (fence == null && (reason != null || isUrgent)) {
+      fence =
+          sealer.startFence(
+              link.logId, root, () -> !cancelled && hasBaseline(root.etag()), isUrgent);
+    }
+    if (fence != null && reason != null) {
+      requestInFlight = true;
+      sealer.finishSeal(
+          link.logId,
+          fence,
+          reason,
+          status -> {
+            fence = null;
+            onRootStatus(status);
+          });
+    }
+  }
+
   private void onRootStatus(LogSealer.RootStatus status) {
     requestInFlight = false;
     readStart = NEVER;
     unreadable = status instanceof LogSealer.Unreadable;
+    wasUnreadable |= unreadable;
+    cancelled |= status instanceof LogSealer.Ended;
     if (cancelled || !(status instanceof LogSealer.Open open)) {
       return;
     }
     if (!open.equals(baseline)) {
       restartWait(open);
     }
-    LogSealer.Reason reason = policy.findSealReason(this);
-    if (reason != null) {
-      requestInFlight = true;
-      sealer.sealIfUnchanged(link.logId, open, reason, this::onRootStatus);
-    } else if (readRequested) {
+    sealIfDue();
+    if (readRequested && !requestInFlight) {
       readRoot();
     }
+  }
+
+  private boolean hasBaseline(@Nullable String etag) {
+    return baseline != null && Objects.equals(baseline.etag(), etag);
   }
 
   private void restartWait(LogSealer.Open root) {
@@ -166,6 +206,7 @@ final class RootWatch {
       lastAdvanceTick = clock.getTick();
     }
     baseline = root;
+    fence = null;
     sealer.closeAttachment(root);
     baselineTick = clock.getTick();
     waitStart = isMutual ? heartbeat.getHealthyTickCount() : NEVER;
@@ -173,7 +214,7 @@ final class RootWatch {
       String etag = root.etag();
       challenge.issueChallenge(
           () -> {
-            if (baseline != null && Objects.equals(baseline.etag(), etag)) {
+            if (hasBaseline(etag)) {
               waitStart = heartbeat.getHealthyTickCount();
             }
           });

@@ -80,24 +80,26 @@ public final class SlotScan {
 
   /** Only a listing shows the segments behind deleted ones. */
   private void readListedSlots(boolean isRequired, Callback callback, Runnable next) {
-    String prefix =
-        ObjectNames.getStreamPrefix(attachment.getWriterLogId(), attachment.getStreamNumber());
     Consumer<List<String>> onListed =
-        names ->
-            requestSlots(
-                names.stream()
-                    .map(ObjectNames::parseSlotName)
-                    .filter(Objects::nonNull)
-                    .mapToLong(ObjectNames.SlotName::slotNumber)
-                    .filter(slot -> slot >= root.getStartSlot()),
-                this::getSlot,
-                callback,
-                next);
+        names -> requestSlots(parseSlotNumbers(names), this::getSlot, callback, next);
     if (isRequired) {
-      store.listAll(prefix, onListed);
+      store.listAll(getStreamPrefix(), onListed);
     } else {
-      store.listAllWithin(prefix, LISTING_TIMEOUT_NANOS, onListed, next);
+      store.listAllWithin(getStreamPrefix(), LISTING_TIMEOUT_NANOS, onListed, next);
     }
+  }
+
+  private String getStreamPrefix() {
+    return ObjectNames.getStreamPrefix(attachment.getWriterLogId(), attachment.getStreamNumber());
+  }
+
+  /** Returns the slots among {@code names} from the start slot on. */
+  private LongStream parseSlotNumbers(List<String> names) {
+    return names.stream()
+        .map(ObjectNames::parseSlotName)
+        .filter(Objects::nonNull)
+        .mapToLong(ObjectNames.SlotName::slotNumber)
+        .filter(slot -> slot >= root.getStartSlot());
   }
 
   /**
@@ -117,11 +119,7 @@ public final class SlotScan {
               .onDamage()
               .accept(
                   "objects %s*: batch %d is stored, but the segment with batch %d is absent"
-                      .formatted(
-                          ObjectNames.getStreamPrefix(
-                              attachment.getWriterLogId(), attachment.getStreamNumber()),
-                          lastBatch,
-                          missingBatch));
+                      .formatted(getStreamPrefix(), lastBatch, missingBatch));
         };
     if (findFirstMissingBatch() > lastBatch) {
       checkGap.run();
@@ -165,6 +163,43 @@ public final class SlotScan {
     readListedSlots(/* isRequired= */ true, callback, () -> fillSlots(gapSlot, callback));
   }
 
+  /**
+   * Like {@link #fenceSlots}, in two round trips: it takes the listed slots for segments, and sends
+   * each tombstone twice, beside their reads. That only adds tombstones, which is always safe, and
+   * {@link #fillSlots} still decides when the fence is complete. After an earlier fence it adds a
+   * window of needless ones, so it must not be repeated without bound.
+   */
+  void fenceUrgently(Callback callback) {
+    store.listAll(
+        getStreamPrefix(),
+        names -> {
+          TreeSet<Long> listedSlots = new TreeSet<>();
+          parseSlotNumbers(names).forEach(listedSlots::add);
+          long emptySlot =
+              listedSlots.isEmpty()
+                  ? gapSlot
+                  : Math.max(gapSlot, listedSlots.last() - StreamFormat.WINDOW + 1);
+          while (listedSlots.contains(emptySlot)) {
+            emptySlot++;
+          }
+          // The puts take longer, so they go first.
+          requestSlots(
+              LongStream.concat(
+                      LongStream.range(emptySlot, emptySlot + StreamFormat.WINDOW),
+                      parseSlotNumbers(names))
+                  .distinct(),
+              (slot, onFound) -> {
+                if (listedSlots.contains(slot)) {
+                  getSlot(slot, onFound);
+                } else {
+                  putTombstone(slot, onFound).sendAttempt();
+                }
+              },
+              callback,
+              () -> fillSlots(gapSlot, callback));
+        });
+  }
+
   /** Continues a fence in which all slots before {@code firstSlot} are occupied. */
   private void fillSlots(long firstSlot, Callback callback) {
     // The window counts from a tombstone: a slot that was empty may have received a segment since.
@@ -203,7 +238,7 @@ public final class SlotScan {
   /** Runs {@code request} for those {@code slots} whose contents are unknown. */
   private void requestSlots(
       LongStream slots,
-      BiConsumer<String, Consumer<@Nullable Found>> request,
+      BiConsumer<Long, Consumer<@Nullable Found>> request,
       Callback callback,
       Runnable next) {
     damage = null;
@@ -223,15 +258,12 @@ public final class SlotScan {
         .filter(slot -> !segmentSlots.contains(slot) && !tombstoneSlots.contains(slot))
         .forEach(
             slot -> {
-              String name =
-                  ObjectNames.getSlotName(
-                      attachment.getWriterLogId(), attachment.getStreamNumber(), slot);
               pendingCount++;
               request.accept(
-                  name,
+                  slot,
                   found -> {
                     if (found != null) {
-                      recordSlot(slot, name, found.body());
+                      recordSlot(slot, found.body());
                     }
                     onResponse.run();
                   });
@@ -239,15 +271,20 @@ public final class SlotScan {
     onResponse.run();
   }
 
-  private void getSlot(String name, Consumer<@Nullable Found> callback) {
+  private String getSlotName(long slot) {
+    return ObjectNames.getSlotName(attachment.getWriterLogId(), attachment.getStreamNumber(), slot);
+  }
+
+  private void getSlot(long slot, Consumer<@Nullable Found> callback) {
     store.get(
-        GetRequest.of(name),
+        GetRequest.of(getSlotName(slot)),
         result -> callback.accept(result instanceof Found found ? found : null));
   }
 
-  private void putTombstone(String name, Consumer<@Nullable Found> callback) {
+  private StoreClient.PendingSwap putTombstone(long slot, Consumer<@Nullable Found> callback) {
+    String name = getSlotName(slot);
     ByteString body = StreamFormat.encodeTombstone(name);
-    store.compareAndSwap(
+    return store.compareAndSwap(
         name,
         body,
         null,
@@ -259,10 +296,10 @@ public final class SlotScan {
                     : requireNonNull(((StoreClient.Superseded) result).current())));
   }
 
-  private void recordSlot(long slotNumber, String name, ByteString body) {
+  private void recordSlot(long slotNumber, ByteString body) {
     Slot slot;
     try {
-      slot = StreamFormat.decodeSlot(name, body);
+      slot = StreamFormat.decodeSlot(getSlotName(slotNumber), body);
     } catch (CorruptObjectException e) {
       damage = String.valueOf(e.getMessage());
       return;

@@ -83,7 +83,17 @@ public final class SlotStore {
    * window of deleted ones.
    */
   public void fenceSlots(Root root, SlotScan.Callback callback) {
-    createScan(root, /* requiresListing= */ true).fenceSlots(callback);
+    fenceSlots(root, /* isUrgent= */ false, callback);
+  }
+
+  /** If {@code isUrgent}, saves round trips with more puts. */
+  public void fenceSlots(Root root, boolean isUrgent, SlotScan.Callback callback) {
+    SlotScan scan = createScan(root, /* requiresListing= */ true);
+    if (isUrgent) {
+      scan.fenceUrgently(callback);
+    } else {
+      scan.fenceSlots(callback);
+    }
   }
 
   /**

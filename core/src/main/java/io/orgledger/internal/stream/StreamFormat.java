@@ -11,9 +11,9 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +46,16 @@ public final class StreamFormat {
    */
   public static Root appendBatches(Root root, List<StreamBatch> batches) {
     Root.Builder extended = root.toBuilder();
-    Set<RunReference> runs = new LinkedHashSet<>(root.getRunsList());
+    // By id, since the first hashCode of a message loads protobuf's descriptors, for about 0.2 s.
+    Map<Long, RunReference> runs = new LinkedHashMap<>();
+    root.getRunsList().forEach(run -> runs.put(run.getRunId(), run));
     for (StreamBatch batch : batches) {
       if (batch.getNumber() == extended.getLastBatch() + 1) {
         extended.setLastBatch(batch.getNumber()).addBatches(batch.getRecords());
-        runs.addAll(batch.getRunsList());
+        batch.getRunsList().forEach(run -> runs.putIfAbsent(run.getRunId(), run));
       }
     }
-    return extended.clearRuns().addAllRuns(runs).build();
+    return extended.clearRuns().addAllRuns(runs.values()).build();
   }
 
   /**

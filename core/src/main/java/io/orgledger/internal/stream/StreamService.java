@@ -37,7 +37,8 @@ public final class StreamService {
 
   private long latestLogId;
 
-  private record PendingClose(AttachmentId attachment, SlotScan.Callback callback) {}
+  private record PendingClose(
+      AttachmentId attachment, StoreClient store, SlotScan.Callback callback) {}
 
   public StreamService(
       Scheduler scheduler,
@@ -84,14 +85,20 @@ public final class StreamService {
     StreamSender.requestClose(peers, attachment);
   }
 
-  /** Fences the attachment of {@code root}, and returns the batches that its seal must include. */
-  public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
+  /**
+   * Fences the attachment of {@code root}, and returns the batches that its seal must include,
+   * unless {@code store} becomes inactive first.
+   *
+   * @param isUrgent whether to save round trips with more puts; see {@link SlotScan#fenceUrgently}
+   */
+  public void fenceAttachment(
+      Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
     if (sender != null && root.getLogId() == latestLogId) {
       callback.onBatches().accept(sender.stopSending());
       return;
     }
     long writerLogId = root.getAttachment().getWriterLogId();
-    PendingClose close = new PendingClose(root.getAttachment(), callback);
+    PendingClose close = new PendingClose(root.getAttachment(), store, callback);
     pendingCloses.add(close);
     peers.sendMessage(
         writerLogId,
@@ -103,9 +110,9 @@ public final class StreamService {
     scheduler.schedule(
         isWriterLive ? CLOSE_TIMEOUT_NANOS : 0,
         () -> {
-          if (pendingCloses.remove(close)) {
+          if (pendingCloses.remove(close) && store.isActive()) {
             metrics.getCounter("stream_tombstone_fences_total").increment();
-            new SlotStore(store).fenceSlots(root, callback);
+            new SlotStore(store).fenceSlots(root, isUrgent, callback);
           }
         });
   }
@@ -135,6 +142,8 @@ public final class StreamService {
     List<PendingClose> answered =
         pendingCloses.stream().filter(close -> close.attachment().equals(id)).toList();
     pendingCloses.removeAll(answered);
-    answered.forEach(close -> close.callback().onBatches().accept(batches));
+    answered.stream()
+        .filter(close -> close.store().isActive())
+        .forEach(close -> close.callback().onBatches().accept(batches));
   }
 }

@@ -126,7 +126,8 @@ final class FakeReplica implements MembershipLifecycle.Host {
   }
 
   @Override
-  public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
+  public void fenceAttachment(
+      Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
     throw new AssertionError("no root names the attachment " + root.getAttachment());
   }
 

@@ -181,8 +181,9 @@ final class FalsifiedMembership implements MembershipLifecycle {
     }
 
     @Override
-    public void fenceAttachment(Root root, StoreClient store, SlotScan.Callback callback) {
-      engine.fenceAttachment(root, store, callback);
+    public void fenceAttachment(
+        Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
+      engine.fenceAttachment(root, store, isUrgent, callback);
     }
 
     @Override

@@ -276,6 +276,11 @@ public final class SimulatedCluster {
 
   /** Sends one seal for the log's current root, as a replica with a false suspicion would. */
   public void sendSeal(long logId) {
+    sendSeal(logId, /* isUrgent= */ false);
+  }
+
+  /** Like {@link #sendSeal(long)}, with the choice between the two forms of a tombstone fence. */
+  public void sendSeal(long logId, boolean isUrgent) {
     String name = ObjectNames.getRootName(logId);
     Found stored = world.getStore().getObjects().get(name);
     Root root = audit.getRoot(logId);
@@ -290,6 +295,7 @@ public final class SimulatedCluster {
       new SlotStore(client)
           .fenceSlots(
               root,
+              isUrgent,
               new SlotScan.Callback(
                   batches ->
                       new RootRegister(client)

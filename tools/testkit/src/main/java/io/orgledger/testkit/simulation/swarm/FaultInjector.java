@@ -153,7 +153,8 @@ final class FaultInjector {
       case READER_PAUSE -> pauseProcess(cluster.getReaderProcess());
       case FALSE_VIEW -> falsifyView(target);
       case PLACEMENT_CHURN -> startPlacementChurn();
-      case FALSE_SEAL -> cluster.sendSeal(target.getLogId());
+      case FALSE_SEAL ->
+          cluster.sendSeal(target.getLogId(), /* isUrgent= */ target.getLogId() % 2 == 0);
     }
   }
 

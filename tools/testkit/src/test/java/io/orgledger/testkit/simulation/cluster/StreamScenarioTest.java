@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.fsck.BucketChecker;
@@ -34,8 +36,10 @@ import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -69,6 +73,7 @@ class StreamScenarioTest {
           ZONE, MILLISECONDS.toNanos(10), SECONDS.toNanos(5), SECONDS.toNanos(6), 0, 8000);
 
   private static final String KEY_OF_B = Scenario.findKeys("b", "a", "c").findFirst().orElseThrow();
+  private static final String KEY_OF_C = Scenario.findKeys("c", "a", "b").findFirst().orElseThrow();
   private static final String READER = SimulatedCluster.READER_ADDRESS;
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
@@ -365,6 +370,77 @@ class StreamScenarioTest {
     cluster.getReaderProcess().resume();
 
     assertNoWriteIsSavedAfterSeal(group);
+  }
+
+  @Test
+  void extendsUrgentFenceWhenSegmentFillsItsFirstSlot() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    hideTombstonesFromWriter();
+    Predicate<StoreRequest> isFirstTombstone =
+        matchRequests(READER, StoreRequest.Method.PUT, getNextSlotName(group)::equals);
+    List<HeldRequest> attempts =
+        List.of(store.holdNext(isFirstTombstone), store.holdNext(isFirstTombstone));
+    cluster.sendSeal(group.holder().getLogId(), /* isUrgent= */ true);
+    scenario.waitUntil(() -> attempts.stream().allMatch(HeldRequest::isCaptured));
+    cluster.getReaderProcess().pause();
+
+    scenario.saveWrites(group.holder(), 1);
+    attempts.forEach(HeldRequest::release);
+    cluster.getReaderProcess().resume();
+
+    assertNoWriteIsSavedAfterSeal(group);
+  }
+
+  @Test
+  void sealsKilledWriterAfterFourRoundTripsOfOneMonitor() {
+    Group group = startGroupWithAttachedWriter();
+    long logId = group.writer().getLogId();
+    Set<String> sealers = new HashSet<>();
+    store.addRule(
+        request -> {
+          if (request.isPut(ObjectNames.getRootName(logId))) {
+            sealers.add(request.clientAddress());
+          }
+          return false;
+        },
+        StoreFault.THROTTLE,
+        Duration.ZERO);
+
+    group.writer().getProcess().crash();
+
+    // The root, the listing, the tombstones beside the segments, and the seal.
+    world.runFor(Duration.ofMillis(20 + 20 + 30 + 30 + 10));
+    assertThat(scenario.audit.getRoot(logId).getState()).isEqualTo(LogState.LOG_STATE_SEALED);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(sealers).hasSize(1);
+  }
+
+  @Test
+  void keepsWriterThatResumesAfterItsEarlyFence() {
+    Group group = startGroupWithAttachedWriter();
+    long logId = group.writer().getLogId();
+    int slotCount = listSlots().size();
+
+    group.writer().getProcess().pause();
+    scenario.waitUntil(() -> listSlots().size() >= slotCount + StreamFormat.WINDOW);
+    group.writer().getProcess().resume();
+
+    scenario.saveWrite(group.writer(), scenario.createWrite(KEY_OF_C));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(scenario.audit.getRoot(logId).getState()).isEqualTo(LogState.LOG_STATE_OPEN);
+  }
+
+  /** Afterwards a get takes 20 ms, and a put 30 ms. */
+  private Group startGroupWithAttachedWriter() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    for (int count = 0; count < 20; count++) {
+      scenario.saveWrite(group.writer(), scenario.createWrite(KEY_OF_C));
+    }
+    assertThat(getRoot(group.writer()).getAttachment().getWriterLogId())
+        .isEqualTo(group.writer().getLogId());
+    world.runFor(Duration.ofMillis(200));
+    store.setLatency(new LatencyModel(new Lognormal(30, 30), new Lognormal(20, 20), 0, 0));
+    return group;
   }
 
   @Test
