@@ -5,16 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Backoff;
-import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.head.CreationMarkers;
 import io.orgledger.internal.head.EndedRound;
-import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
-import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
@@ -22,10 +18,6 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.routing.ErrorResponses;
 import io.orgledger.internal.routing.Router;
-import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectStore.Failed;
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreHealth;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,18 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the holder of one key, and starts the next round if the current one has ended (safety rule
- * 3). It never seals: a round that has not ended has a holder, and calls go there.
+ * 3). It never seals: a round that has not ended has a holder, and calls go there. This class
+ * selects each step. {@link HeadLookup} and {@link RoundAcquisition} run the first and the last
+ * one, and {@link WorkPermit} has their resources.
  *
  * <p>A prefetch is a takeover that starts while the holder is only suspected. It retains the head
  * with the records saved so far, and continues from there after the seal. Saved records never
  * change, and the head put fails if the head has, so a stale head costs only store requests.
  */
 final class Takeover {
-  /** The heap of a takeover without its offers and its head. */
-  static final int BASE_BYTES = 1024;
-
-  private static final int MAX_UNRESERVED_BYTES = 64 << 10;
-
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final Backoff RETRY_NANOS =
       new Backoff(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(200));
@@ -113,6 +102,52 @@ final class Takeover {
     }
   }
 
+  private final class LookupListener implements HeadLookup.Listener {
+    @Override
+    public boolean isListed() {
+      return !offers.isEmpty() || host.isListed(key);
+    }
+
+    @Override
+    public void markListed() {
+      host.markListed(key);
+    }
+
+    @Override
+    public void onHeadFound(StoredHead stored) {
+      inspectHead(stored);
+    }
+
+    @Override
+    public void onLargeHead(long sizeBytes) {
+      reserveMemory(sizeBytes, Takeover.this::readLargeHead);
+    }
+
+    @Override
+    public void onKeyAbsent() {
+      handleAbsentKey();
+    }
+
+    @Override
+    public void onReadOutdated() {
+      readHead();
+    }
+
+    @Override
+    public void onReadFailed(boolean isLargeHead) {
+      if (isLargeHead) {
+        waitForPermit();
+      } else {
+        finish(null, router::route);
+      }
+    }
+
+    @Override
+    public void onCorruptHead(String reason) {
+      fail(reason);
+    }
+  }
+
   private final class AcquisitionHost implements RoundAcquisition.Host {
     @Override
     public List<Call> getCalls() {
@@ -126,13 +161,13 @@ final class Takeover {
 
     @Override
     public boolean hasUrgentOffer() {
-      return offers.stream().anyMatch(Offer::getUrgent);
+      return offers.hasOffer(Offer::getUrgent);
     }
 
     @Override
     public void onStepStarted(long heapBytes) {
       startStep();
-      unreservedHeadBytes = headMemory == null ? heapBytes : 0;
+      permit.setUnreservedStepBytes(permit.hasLargeKeyMemory() ? 0 : heapBytes);
     }
 
     @Override
@@ -172,8 +207,8 @@ final class Takeover {
 
   private final String key;
   private final Host host;
-  private final Reservation memory;
-  private @Nullable Reservation headMemory;
+  private final WorkPermit permit;
+  private final HeadLookup lookup;
   private final Scheduler scheduler;
   private final TransferScheduler transfers;
   private final LocalPlacement placement;
@@ -181,7 +216,7 @@ final class Takeover {
   private final RoundReader reader;
   private final RoundStarter starter;
   private final OfferAcknowledger acknowledger;
-  private final List<Offer> offers = new ArrayList<>(1);
+  private final RetainedOffers offers;
   private List<Call> calls = new ArrayList<>(1);
   private State state = State.IDLE;
 
@@ -189,9 +224,6 @@ final class Takeover {
   private int stepNumber;
 
   private long stepStartNanos;
-
-  /** False in a state that needs a permit while the step waits for a failing object. */
-  private boolean hasPermit;
 
   /** Whether this or an earlier step has waited for a failing object. */
   private boolean isStalled;
@@ -202,23 +234,11 @@ final class Takeover {
   /** The first of {@link #calls} that arrived before the current head read. */
   private int earlierCallCount;
 
-  /** The heap of the head that the current step reserves if it releases its permit. */
-  private long unreservedHeadBytes;
-
-  /** What the current step has reserved in place of its permit. */
-  private long reservedStepBytes;
-
   private long holderLogId;
   private int holderRefusalCount;
   private long activityNanos;
   private long forwardingStartNanos;
   private @Nullable String unusableEtag;
-
-  /** Whether a read has found the key's creation marker, so that an absent head is damage. */
-  private boolean hasMarker;
-
-  /** The result of earlier reads, which replaces the next head read if its log is sealed. */
-  private @Nullable StoredHead retainedHead;
 
   /** Null except in ACQUIRING. */
   private @Nullable RoundAcquisition acquisition;
@@ -242,7 +262,9 @@ final class Takeover {
       OfferAcknowledger acknowledger) {
     this.key = key;
     this.host = host;
-    this.memory = memory;
+    permit = new WorkPermit(scheduler, transfers, memory);
+    offers = new RetainedOffers(permit);
+    lookup = new HeadLookup(key, reader, new LookupListener());
     this.scheduler = scheduler;
     this.transfers = transfers;
     this.placement = placement;
@@ -313,6 +335,7 @@ final class Takeover {
       if (state == State.DEFERRED) {
         activityNanos = scheduler.getNanos();
       }
+      StoredHead retainedHead = offers.getHead();
       if (retainedHead != null && !placement.getView().isLive(retainedHead.head().getLogId())) {
         inspectHead(retainedHead);
       } else {
@@ -327,7 +350,7 @@ final class Takeover {
 
   /** Notes that {@code logId} probably holds the key, unless a prefetch would add nothing. */
   boolean tryAddHint(long logId) {
-    if (isRunning() || state == State.DEFERRED || retainedHead != null || !offers.isEmpty()) {
+    if (isRunning() || state == State.DEFERRED || offers.getHead() != null || !offers.isEmpty()) {
       return false;
     }
     holderLogId = logId;
@@ -339,8 +362,8 @@ final class Takeover {
     boolean isScheduled =
         state == State.DEFERRED
             && (unresolvedRound != 0
-                || offers.stream().anyMatch(older -> older.getUrgent() || !offer.getUrgent()));
-    retainOffer(offer);
+                || offers.hasOffer(older -> older.getUrgent() || !offer.getUrgent()));
+    offers.addOffer(offer);
     if (!isRunning()) {
       if (!offer.getPlanned()) {
         return !isScheduled;
@@ -358,41 +381,6 @@ final class Takeover {
     return false;
   }
 
-  /** Keeps one offer of each custodian. */
-  private void retainOffer(Offer offer) {
-    Offer retained = offer;
-    for (Offer older : offers) {
-      // A repeated offer may lack the records that the first one has.
-      if (older.getHasRecords()
-          && older.getLogId() == offer.getLogId()
-          && older.getRound() == offer.getRound()
-          && older.getCustodianLogId() == offer.getCustodianLogId()) {
-        retained = older.toBuilder().setUrgent(older.getUrgent() || offer.getUrgent()).build();
-      }
-    }
-    offers.removeIf(older -> older.getCustodianLogId() == offer.getCustodianLogId());
-    offers.add(retained);
-    retainHead(retainedHead != null && retainedHead.matchesOffer(offer) ? retainedHead : null);
-  }
-
-  /** Without memory for them, drops the head and the records, which the store also has. */
-  private void retainHead(@Nullable StoredHead stored) {
-    retainedHead = stored;
-    long headBytes = stored == null ? 0 : stored.head().getSerializedSize();
-    long offerBytes = offers.stream().mapToLong(Offer::getSerializedSize).sum();
-    if (!memory.tryResize(BASE_BYTES + reservedStepBytes + headBytes + offerBytes)) {
-      dropRecords();
-    }
-  }
-
-  private void dropRecords() {
-    retainedHead = null;
-    offers.removeIf(Offer::getResendsRecords);
-    offers.replaceAll(
-        offer -> offer.toBuilder().clearHead().clearHasRecords().clearDeltas().build());
-    memory.resize(BASE_BYTES + reservedStepBytes);
-  }
-
   /** Returns whether the takeover is running, and therefore queues the refused call. */
   boolean onHolderRefusal(long logId) {
     if (state == State.FORWARDING && logId == holderLogId) {
@@ -403,11 +391,11 @@ final class Takeover {
 
   /** Releases the expired calls, the permit of a step that keeps failing, and an idle takeover. */
   void runTick() {
-    if (headMemory != null) {
+    if (permit.hasLargeKeyMemory()) {
       // The store has the head and its records, and other keys wait for their memory.
       abandonPutIfFailing();
     }
-    if (hasPermit && isStepFailing()) {
+    if (permit.isHeld() && isStepFailing()) {
       isStalled = true;
       releaseFailingPermit();
     }
@@ -423,13 +411,14 @@ final class Takeover {
     }
   }
 
-  /** The permits also bound the memory of small heads and records. */
   private void releaseFailingPermit() {
-    if (tryReserveStep()) {
-      setPermit(false);
+    // A read retains the records from the other runs while one run fails.
+    long recordBytes =
+        readLogId == 0 || permit.hasLargeKeyMemory() ? 0 : reader.getRunBytes(readLogId, key);
+    if (permit.tryReplaceByMemory(recordBytes)) {
       if (readLogId != 0) {
         // The records are not in the heap yet, and takeOver reserves again.
-        releaseHeadMemory();
+        permit.releaseLargeKeyMemory();
       }
     } else if (readLogId != 0
         && scheduler.getNanos() - stepStartNanos >= UNRESERVED_READ_TIMEOUT_NANOS) {
@@ -457,21 +446,10 @@ final class Takeover {
     }
   }
 
-  /** A read retains the records from the other runs while one run fails. */
-  private boolean tryReserveStep() {
-    long recordBytes =
-        readLogId == 0 || headMemory != null ? 0 : reader.getRunBytes(readLogId, key);
-    if (!memory.tryResize(memory.getByteCount() + unreservedHeadBytes + recordBytes)) {
-      return false;
-    }
-    reservedStepBytes = unreservedHeadBytes + recordBytes;
-    return true;
-  }
-
   private void retryFailingKey() {
     transitionTo(State.QUEUED);
     isStalled = true;
-    dropRecords();
+    offers.dropRecords();
     scheduleInStep(SHARD_RETRY_NANOS, this::queueRetry);
   }
 
@@ -497,22 +475,6 @@ final class Takeover {
     return readLogId == 0 ? failing.isKeyFailing(key) : failing.isLogFailing(readLogId);
   }
 
-  private void releaseHeadMemory() {
-    if (headMemory != null) {
-      headMemory.release();
-      headMemory = null;
-    }
-  }
-
-  private void setPermit(boolean needsPermit) {
-    if (needsPermit && !hasPermit) {
-      transfers.acquirePermit();
-    } else if (hasPermit && !needsPermit) {
-      transfers.releasePermit();
-    }
-    hasPermit = needsPermit;
-  }
-
   private void transitionTo(State newState) {
     checkInvariant(
         state.allowsTransitionTo(newState),
@@ -529,22 +491,23 @@ final class Takeover {
   }
 
   private void startStep() {
-    setPermit(state.hasPermit());
+    permit.startStep(state.hasPermit());
     readLogId = 0;
     earlierCallCount = 0;
-    unreservedHeadBytes = 0;
-    reservedStepBytes = 0;
-    if (!state.hasPermit()) {
-      releaseHeadMemory();
-    }
     stepNumber++;
     stepStartNanos = scheduler.getNanos();
   }
 
-  private <T> Consumer<T> bindToStep(Consumer<T> callback) {
+  /** Returns a condition that holds until the next step starts. */
+  private BooleanSupplier createStepCondition() {
     int expectedStepNumber = stepNumber;
+    return () -> stepNumber == expectedStepNumber;
+  }
+
+  private <T> Consumer<T> bindToStep(Consumer<T> callback) {
+    BooleanSupplier isCurrent = createStepCondition();
     return result -> {
-      if (stepNumber == expectedStepNumber) {
+      if (isCurrent.getAsBoolean()) {
         callback.accept(result);
       }
     };
@@ -569,82 +532,17 @@ final class Takeover {
 
   private void readHead() {
     transitionTo(State.READING);
-    retainHead(null);
+    offers.retainHead(null);
     earlierCallCount = calls.size();
-    int expectedStepNumber = stepNumber;
-    boolean wasListed = !offers.isEmpty() || host.isListed(key);
-    BooleanSupplier shouldRetry = () -> stepNumber == expectedStepNumber && isAwaited();
-    boolean mayBeNew = !wasListed && !hasMarker && !calls.isEmpty();
-    MarkerReader.Read marker = reader.getMarkerReader().prepareRead(key, mayBeNew, shouldRetry);
-    reader.readHeadPrefix(
-        key,
-        shouldRetry,
-        bindToStep(
-            result -> {
-              long largeHeadBytes = HeadPrefix.estimateLargeHeadBytes(result);
-              if (largeHeadBytes > 0) {
-                reserveMemory(largeHeadBytes, this::readLargeHead);
-              } else if (result instanceof Found found) {
-                decodeHead(found);
-              } else if (result instanceof Failed) {
-                finish(null, router::route);
-              } else if (wasListed) {
-                host.markListed(key);
-                fail(ListingSearch.describeMissingHead(key));
-              } else if (hasMarker) {
-                fail(CreationMarkers.describeDeletedHead(key));
-              } else {
-                marker.awaitResult(bindToStep(this::inspectMarker));
-              }
-            }));
-  }
-
-  private void inspectMarker(GetResult result) {
-    if (result instanceof Found) {
-      // The key may have been created since the read of its head.
-      hasMarker = true;
-      readHead();
-    } else if (result instanceof Failed) {
-      finish(null, router::route);
-    } else {
-      reader.searchSealedLogs(key, bindToStep(this::handleAbsentHead));
-    }
+    lookup.readHead(!calls.isEmpty(), createStepCondition(), this::isAwaited);
   }
 
   private void readLargeHead() {
     transitionTo(State.READING);
-    reader.readHead(
-        key,
-        bindToStep(
-            result -> {
-              if (result instanceof Found found) {
-                decodeHead(found);
-              } else if (result instanceof Failed) {
-                waitForPermit();
-              } else {
-                readHead();
-              }
-            }));
+    lookup.readLargeHead(createStepCondition());
   }
 
-  private void decodeHead(Found found) {
-    reader.getMarkerReader().recordFoundHead();
-    try {
-      inspectHead(StoredHead.decode(key, found));
-    } catch (CorruptObjectException e) {
-      fail(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private void handleAbsentHead(boolean isInSealedLog) {
-    if (isInSealedLog) {
-      host.markListed(key);
-    }
-    if (!offers.isEmpty() || host.isListed(key)) {
-      // The key may have been created and listed while the response was on its way.
-      readHead();
-      return;
-    }
+  private void handleAbsentKey() {
     if (calls.stream().anyMatch(call -> call.isWrite() && !call.isAnswered())) {
       takeOver(EndedRound.ofAbsentHead(key));
       return;
@@ -665,7 +563,7 @@ final class Takeover {
   private void inspectHead(StoredHead stored) {
     long logId = stored.head().getLogId();
     boolean isLive = placement.getView().isLive(logId);
-    Offer offer = offers.stream().filter(stored::matchesOffer).findFirst().orElse(null);
+    Offer offer = offers.findOffer(stored::matchesOffer);
     EndedRound ended = EndedRound.findInHead(stored);
     if (ended == null && offer != null) {
       ended = EndedRound.findInOffer(stored, offer, !isLive);
@@ -693,10 +591,10 @@ final class Takeover {
     } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
       readLog(stored, isLive, ReadReservation.MAX_UNRESERVED_BYTES);
     } else if (isPrefetch) {
-      retainHead(stored);
+      offers.retainHead(stored);
       transitionTo(State.IDLE);
     } else {
-      retainHead(stored);
+      offers.retainHead(stored);
       awaitOffer(logId, offer != null);
     }
   }
@@ -733,7 +631,7 @@ final class Takeover {
   private void readLog(StoredHead stored, boolean wasLive, long maxBytes) {
     transitionTo(State.READING);
     readLogId = stored.head().getLogId();
-    unreservedHeadBytes = stored.head().getSerializedSize();
+    permit.setUnreservedStepBytes(stored.head().getSerializedSize());
     Consumer<LogReader.Result> onRead =
         result -> {
           if (!(result instanceof LogReader.TooLarge large)) {
@@ -748,13 +646,8 @@ final class Takeover {
             inspectLog(stored, wasLive, new LogReader.Records(large.image(), Map.of()));
           }
         };
-    int expectedStepNumber = stepNumber;
     reader.readLog(
-        stored,
-        wasLive && isPrefetch(),
-        maxBytes,
-        () -> stepNumber == expectedStepNumber,
-        bindToStep(onRead));
+        stored, wasLive && isPrefetch(), maxBytes, createStepCondition(), bindToStep(onRead));
   }
 
   private void inspectLog(StoredHead stored, boolean wasLive, LogReader.Result result) {
@@ -769,7 +662,7 @@ final class Takeover {
     } else if (logId == placement.getLogId()) {
       releaseAbandonedRound(stored, records);
     } else if (placement.getView().findMember(logId) != null) {
-      retainHead(starter.foldRecords(stored, records.getDeltas(key)));
+      offers.retainHead(starter.foldRecords(stored, records.getDeltas(key)));
       if (wasLive && !placement.getView().isLive(logId) && !(calls.isEmpty() && offers.isEmpty())) {
         // The seal came after the read of the root.
         waitForPermit();
@@ -805,16 +698,13 @@ final class Takeover {
     holderLogId = logId;
     forwardingStartNanos = scheduler.getNanos();
     // The holder has a higher round than the offers, and can acknowledge them itself.
-    offers.forEach(offer -> acknowledger.passOffer(offer, logId));
-    offers.clear();
+    offers.removeOffers(offer -> acknowledger.passOffer(offer, logId));
     removeCalls().forEach(call -> router.forwardCall(call, logId, true));
   }
 
   private void takeOver(EndedRound ended) {
     long sizeBytes = ended.getSizeBytes();
-    if (sizeBytes > MAX_UNRESERVED_BYTES && headMemory == null) {
-      memory.resize(BASE_BYTES + MemoryBudget.getArrayBytes(sizeBytes));
-    }
+    permit.countEndedRound(sizeBytes);
     reserveMemory(sizeBytes, () -> acquireRound(ended));
   }
 
@@ -826,36 +716,25 @@ final class Takeover {
   }
 
   /**
-   * Runs {@code next} with memory for a head and records of {@code sizeBytes}. The permits bound
-   * the memory of small keys. A large one waits for its own, without a permit. A key that has just
-   * failed gets memory only while no large takeover has any.
+   * Runs {@code next} with memory for a head and records of {@code sizeBytes}. A large key waits
+   * for it without a permit. A key that has just failed gets memory only while no large takeover
+   * has any.
    */
   private void reserveMemory(long sizeBytes, Runnable next) {
-    long copyBytes = ReadReservation.estimateHeapBytes(sizeBytes);
-    if (headMemory != null) {
-      headMemory.resize(copyBytes);
-    }
-    if (headMemory != null || sizeBytes <= MAX_UNRESERVED_BYTES) {
+    if (permit.tryCoverKey(sizeBytes)) {
       next.run();
       return;
     }
-    MemoryBudget.Account account = memory.getAccount().getLargeItemAccount();
-    if (account.getHeldBytes() > 0
+    if (permit.isAnyLargeKeyReserved()
         && reader.getStoreHealth().hasKeyFailedWithin(key, FAILURE_AGE_NANOS)) {
       retryFailingKey();
       return;
     }
     transitionTo(State.QUEUED);
-    int expectedStepNumber = stepNumber;
-    account.reserveAsync(
-        copyBytes,
-        scheduler::execute,
-        reservation -> {
-          if (stepNumber != expectedStepNumber) {
-            reservation.release();
-            return;
-          }
-          headMemory = reservation;
+    permit.reserveLargeKey(
+        sizeBytes,
+        createStepCondition(),
+        () -> {
           if (placement.isDraining() && offers.isEmpty()) {
             finish(null, router::route);
           } else if (starter.admitsRound(sizeBytes)) {
@@ -875,7 +754,7 @@ final class Takeover {
     if (held.isAwaitingMarker()) {
       held.runAfterMarker(transfers.acquireTimedPermit());
     }
-    offers.forEach(offer -> acknowledger.acknowledgeOffer(offer, held.getListing()));
+    offers.removeOffers(offer -> acknowledger.acknowledgeOffer(offer, held.getListing()));
     finish(held, router::route);
   }
 
@@ -906,8 +785,7 @@ final class Takeover {
     transitionTo(State.FINISHED);
     // A task that the scheduler still has refers to this takeover.
     offers.clear();
-    retainedHead = null;
-    memory.release();
+    permit.releaseMemory();
     host.onFinished(key, held);
     removeCalls().forEach(callHandler);
   }

@@ -222,7 +222,7 @@ final class TakeoverTable implements Takeover.Host {
   /** Returns null if there is no memory for a new takeover. */
   private @Nullable Takeover tryGetOrCreateTakeover(String key) {
     Reservation reserved =
-        takeovers.containsKey(key) ? null : memory.tryReserve(Takeover.BASE_BYTES);
+        takeovers.containsKey(key) ? null : memory.tryReserve(WorkPermit.BASE_BYTES);
     if (reserved != null) {
       takeovers.put(key, takeoverFactory.createTakeover(key, this, reserved));
     }
