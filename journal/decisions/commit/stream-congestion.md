@@ -25,3 +25,16 @@ Holders stay attached, and each sender of bytes backs off by its own latency. No
 | Segments keep the put interval of a throttled shard. A throttled root or segment is retried within half of it | `StreamWriter`, `StoreClient` |
 
 A private stream for each holder was not built: it needs new safety rules, and its prototype had a p50 of 1.4 to 2.1 s on these links.
+
+## Tombstones of throttled and slow puts
+
+Rule 21 replaces a segment by a permanent tombstone if one of its puts may still land. That counted every 503, and every straggler that was still in flight when its
+segment was deleted. A long-lived writer's listings grew with both.
+
+| Option | Verdict |
+| --- | --- |
+| Exempt every 503 | Wrong: a proxy answers 503 for a lost upstream connection, whose request may still land |
+| **Exempt a response with the store's own code `SlowDown`** | Chosen. Like a 409, it shows that the store has ended the request |
+| **Wait for the end of a put in flight** | Chosen. It delays that segment's deletion, and so an erasure, by one request timeout at most |
+| Delete a writer's own tombstones after the last sweep of an erasure | Not built. It changes rule 18, for the timeouts and server errors that remain |
+| Start a new stream after some hundred tombstones | Not built. It shortens a seal's listing, but not the writer's own, and costs the group a reattachment |

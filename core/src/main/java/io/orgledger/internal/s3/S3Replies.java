@@ -121,9 +121,13 @@ final class S3Replies {
 
   private static Failed describeReply(HttpReply reply) {
     S3Xml error = S3Xml.parseDocument(reply.body());
-    String reason =
-        "status " + reply.status() + " " + error.getText("Code") + " " + error.getText("Message");
-    return new Failed(classifyError(reply.status(), error.getText("Code")), reason.strip());
+    String code = error.getText("Code");
+    String reason = "status " + reply.status() + " " + code + " " + error.getText("Message");
+    FailureKind kind = classifyError(reply.status(), code);
+    return new Failed(
+        kind,
+        reason.strip(),
+        /* isFinal= */ kind == FailureKind.CONFLICT || code.equals("SlowDown"));
   }
 
   static FailureKind classifyError(int status, String code) {

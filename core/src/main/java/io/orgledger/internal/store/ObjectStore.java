@@ -147,9 +147,16 @@ public interface ObjectStore {
    * later time.
    *
    * @param reason is for people; code decides by {@code kind}
+   * @param isFinal whether the store itself has ended the request, which is then not applied later.
+   *     A status alone does not show that, since a proxy answers 503 for a lost upstream connection
    */
-  record Failed(FailureKind kind, String reason)
-      implements GetResult, PutResult, ListResult, DeleteResult {}
+  record Failed(FailureKind kind, String reason, boolean isFinal)
+      implements GetResult, PutResult, ListResult, DeleteResult {
+    /** Creates a failure that is final only if it is a conflict. */
+    public Failed(FailureKind kind, String reason) {
+      this(kind, reason, kind == FailureKind.CONFLICT);
+    }
+  }
 
   /** Returns whether the result of a request shows that the store works, if only by throttling. */
   static boolean isResponse(Object result) {

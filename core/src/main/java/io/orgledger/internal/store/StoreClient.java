@@ -88,6 +88,9 @@ public final class StoreClient {
     /** Returns whether an attempt has an unknown outcome, and may yet reach the store. */
     boolean hasUnresolvedAttempt();
 
+    /** Returns whether an attempt has had neither a response nor a timeout. */
+    boolean hasPendingAttempt();
+
     /** Reads the object, and ends the swap if an attempt has landed without a response. */
     void readBack();
 
@@ -534,6 +537,11 @@ public final class StoreClient {
     }
 
     @Override
+    public boolean hasPendingAttempt() {
+      return pendingAttemptCount > 0;
+    }
+
+    @Override
     public void readBack() {
       if (readingBack || !isPending()) {
         return;
@@ -575,9 +583,7 @@ public final class StoreClient {
           PutCondition.replacing(expectedEtag),
           result -> {
             pendingAttemptCount--;
-            // A conflict is the store's own verdict on the attempt.
-            hasLostAttempt |=
-                result instanceof Failed failure && failure.kind() != FailureKind.CONFLICT;
+            hasLostAttempt |= result instanceof Failed failure && !failure.isFinal();
             shared.getBudget(name).recordPutResult(result);
             if (!isPending()) {
               return;

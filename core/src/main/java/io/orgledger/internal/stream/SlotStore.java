@@ -42,6 +42,11 @@ public final class SlotStore {
   interface PendingAppend {
     /** Returns whether an attempt has an unknown outcome, and may yet reach the store. */
     boolean hasUnresolvedAttempt();
+
+    /** Returns whether an attempt has had neither a response nor a timeout. */
+    default boolean hasPendingAttempt() {
+      return false;
+    }
   }
 
   public SlotStore(StoreClient store) {
@@ -67,7 +72,17 @@ public final class SlotStore {
                         : AppendResult.FENCED));
     swap.restrictHedges(mayHedge);
     swap.abandonIfTooLarge(() -> callback.accept(AppendResult.TOO_LARGE));
-    return swap::hasUnresolvedAttempt;
+    return new PendingAppend() {
+      @Override
+      public boolean hasUnresolvedAttempt() {
+        return swap.hasUnresolvedAttempt();
+      }
+
+      @Override
+      public boolean hasPendingAttempt() {
+        return swap.hasPendingAttempt();
+      }
+    };
   }
 
   /**

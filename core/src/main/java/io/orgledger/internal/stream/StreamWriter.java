@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -454,7 +453,9 @@ final class StreamWriter {
             .reduce(hasEnded() ? Long.MAX_VALUE : nextSlot, Math::min));
     long endSlot =
         attachments.values().stream().mapToLong(Attachment::getPinnedSlot).min().orElse(nextSlot);
-    Set<Long> unpinnedSlots = confirmedSlots.headSet(endSlot);
+    // The response to a straggler that a hedge has overtaken saves a permanent tombstone.
+    List<Long> unpinnedSlots =
+        confirmedSlots.headSet(endSlot).stream().filter(slot -> !hasPendingAttempt(slot)).toList();
     if (unpinnedSlots.isEmpty()) {
       return false;
     }
@@ -466,7 +467,7 @@ final class StreamWriter {
       (put != null && put.hasUnresolvedAttempt() ? fencedSlots : deletedSlots).add(slot);
     }
     removingSlots.addAll(unpinnedSlots);
-    unpinnedSlots.clear();
+    unpinnedSlots.forEach(confirmedSlots::remove);
     slots.deleteSlotsUnlessDenied(
         toSlotNames(deletedSlots),
         toSlotNames(fencedSlots),
@@ -481,6 +482,11 @@ final class StreamWriter {
           endStream();
         });
     return true;
+  }
+
+  private boolean hasPendingAttempt(long slot) {
+    SlotStore.PendingAppend put = unresolvedPuts.get(slot);
+    return put != null && put.hasPendingAttempt();
   }
 
   /** Returns whether the latest deletion had a permanent error, which has ended the stream. */

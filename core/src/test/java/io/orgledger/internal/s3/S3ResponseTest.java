@@ -202,6 +202,24 @@ class S3ResponseTest {
     assertThat(putCount).hasValue(isRejected ? 1 : 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "503, <Error><Code>SlowDown</Code></Error>, true",
+    "409, <Error><Code>ConditionalRequestConflict</Code></Error>, true",
+    "503, <html>Service Temporarily Unavailable</html>, false",
+    "500, <Error><Code>InternalError</Code></Error>, false"
+  })
+  void reportsOnlyRefusalByStoreItselfAsFinal(int status, String body, boolean expectedIsFinal)
+      throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    setResponse(status, body);
+
+    assertThat(replaceObject(store))
+        .isInstanceOfSatisfying(
+            Failed.class, failure -> assertThat(failure.isFinal()).isEqualTo(expectedIsFinal));
+  }
+
   @Test
   void failsConflictingPutWithoutCountingStoreFailure() throws Exception {
     ObjectStore store =

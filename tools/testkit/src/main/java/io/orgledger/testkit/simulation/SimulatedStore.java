@@ -49,7 +49,9 @@ public final class SimulatedStore {
   private static final Failed CONFLICT = new Failed(FailureKind.CONFLICT, "status 409");
   private static final Failed FORBIDDEN = new Failed(FailureKind.PERMANENT, "status 403");
   private static final Failed TOO_LARGE = new Failed(FailureKind.TOO_LARGE, "status 413");
-  private static final Failed THROTTLED = new Failed(FailureKind.THROTTLED, "status 503");
+  private static final Failed THROTTLED =
+      new Failed(FailureKind.THROTTLED, "status 503", /* isFinal= */ true);
+  private static final Failed PROXY_ERROR = new Failed(FailureKind.THROTTLED, "status 503");
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -155,7 +157,7 @@ public final class SimulatedStore {
     timeoutNanos = timeout.toNanos();
   }
 
-  /** Sets the bound of LAND_LATE and DELAY; 5 s by default. */
+  /** Sets the bound of LAND_LATE, PROXY_ERROR and DELAY; 5 s by default. */
   public void setMaxDelay(Duration maxDelay) {
     maxDelayNanos = maxDelay.toNanos();
   }
@@ -314,8 +316,8 @@ public final class SimulatedStore {
         world.schedule(applyNanos, call::applyRequest);
         world.schedule(applyNanos + totalNanos, () -> call.applyAndRespond(returnNanos));
       }
-      case LAND_LATE -> {
-        call.scheduleFailure(applyNanos, RESET);
+      case LAND_LATE, PROXY_ERROR -> {
+        call.scheduleFailure(applyNanos, fault == StoreFault.LAND_LATE ? RESET : PROXY_ERROR);
         world.schedule(applyNanos + sampleDelayNanos(), call::applyRequest);
       }
       case DELAY -> {

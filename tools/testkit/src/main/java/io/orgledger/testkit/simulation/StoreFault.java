@@ -5,8 +5,10 @@ public enum StoreFault {
   NONE,
   /** A 409 or 500; nothing is applied. */
   FAIL,
-  /** A 503; nothing is applied. */
+  /** The store's 503 SlowDown; nothing is applied. */
   THROTTLE,
+  /** A proxy's 503, and the request is applied some time after that. */
+  PROXY_ERROR,
   /** The request is lost, and the client times out. */
   TIME_OUT,
   /** The request is applied, and the client sees a connection reset. */

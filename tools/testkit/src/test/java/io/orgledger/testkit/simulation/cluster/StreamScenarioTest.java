@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -664,6 +665,27 @@ class StreamScenarioTest {
   @Test
   void rejectsDelayedSegmentOfDeadWriterAfterErasure() {
     assertDelayedSegmentIsRejected(/* writerCrashes= */ true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"THROTTLE, 0, 0", "NONE, 20000, 0", "PROXY_ERROR, 0, 1", "TIME_OUT, 0, 1"})
+  void leavesTombstoneOnlyForSegmentPutThatMayStillLand(
+      StoreFault fault, long delayMillis, int expectedTombstoneCount) {
+    // The holder detaches, and the segments are deleted, before a delayed put has its response.
+    Group group = startAttachedGroup(RARE_ROOTS);
+    store.setRequestTimeout(Duration.ofMinutes(1));
+    String slotName = getNextSlotName(group);
+    AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+    store.addRule(
+        request -> request.isPut(slotName) && isFirstAttempt.getAndSet(false),
+        fault,
+        Duration.ofMillis(delayMillis));
+
+    scenario.saveWrites(group.holder(), 5);
+    world.runFor(Duration.ofSeconds(90));
+
+    assertThat(isFirstAttempt).isFalse();
+    assertThat(listSlots()).hasSize(expectedTombstoneCount);
   }
 
   private void assertDelayedSegmentIsRejected(boolean writerCrashes) {
