@@ -61,7 +61,7 @@ final class SimulateCommandTest {
     "--threads 0, must be positive",
     "--count 2 --trace, needs one seed",
     "--deploy 0, at least 2 replicas",
-    "--deploy 4 --restarts 5, from 0 to the 4 replicas",
+    "--deploy 4 --restarts -1, must not be negative",
     "--deploy 4 --count 2, excludes",
     "--style replace, Missing required"
   })

@@ -44,7 +44,8 @@ final class DeploySimulationOptions {
   @Option(
       names = "--restarts",
       paramLabel = "N",
-      description = "The number of replicas to restart. Default: 8, or all if there are fewer.")
+      description =
+          "The number of restarts, each of the oldest replica. Default: 8, or one for each replica if there are fewer.")
   @Nullable Integer restartCount;
 
   @Option(
@@ -114,10 +115,7 @@ final class DeploySimulationOptions {
                     /* commitStreamEnabled= */ !rootsOnly));
     int restarts =
         restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
-    Flags.checkUsage(
-        spec,
-        restarts >= 0 && restarts <= replicaCount,
-        "--restarts must be from 0 to the %d replicas, got %d".formatted(replicaCount, restarts));
+    Flags.checkUsage(spec, restarts >= 0, "--restarts must not be negative, got " + restarts);
     startNanos = System.nanoTime();
     FleetSimulation simulation =
         new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));

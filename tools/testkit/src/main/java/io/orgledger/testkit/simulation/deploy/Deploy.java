@@ -6,7 +6,8 @@ import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -37,6 +38,10 @@ public final class Deploy {
   private final FleetSettings settings;
   private final BusyProfile drainProfile;
   private final BusyProfile joinProfile;
+
+  /** The ready replicas whose restart has not begun, oldest first. */
+  private final Queue<SimulatedReplica> idleReplicas = new ArrayDeque<>();
+
   private final Samples exitSeconds = new Samples();
   private final Samples joinSeconds = new Samples();
 
@@ -68,22 +73,28 @@ public final class Deploy {
     return joinSeconds;
   }
 
-  /** Restarts the {@code restartCount} oldest replicas, and waits for their drains and joins. */
+  /** Restarts the oldest replica {@code restartCount} times, and waits for the drains and joins. */
   void run(Style style, int restartCount, Duration interval) {
-    List<SimulatedReplica> replicas = fleet.getReadyReplicas();
+    idleReplicas.addAll(fleet.getReadyReplicas());
     for (int index = 0; index < restartCount; index++) {
-      SimulatedReplica old = replicas.get(index);
       world.schedule(
           index * interval.toNanos(),
-          switch (style) {
-            case RESTART -> () -> drainReplica(old, () -> startReplica(old.getName(), () -> {}));
-            case REPLACE ->
-                () -> startReplica(old.getName() + "-new", () -> drainReplica(old, () -> {}));
-          });
+          () ->
+              pollUntil(
+                  () -> !idleReplicas.isEmpty(),
+                  world.getNanos(),
+                  seconds -> restartReplica(style, idleReplicas.remove())));
     }
     world.waitUntil(
         () -> exitSeconds.getCount() == restartCount && joinSeconds.getCount() == restartCount,
         interval.multipliedBy(restartCount).plusMinutes(2));
+  }
+
+  private void restartReplica(Style style, SimulatedReplica old) {
+    switch (style) {
+      case RESTART -> drainReplica(old, () -> startReplica(old.getName(), () -> {}));
+      case REPLACE -> startReplica(old.getName() + "-new", () -> drainReplica(old, () -> {}));
+    }
   }
 
   private void drainReplica(SimulatedReplica replica, Runnable onExit) {
@@ -109,6 +120,7 @@ public final class Deploy {
               replica::isReady,
               world.getNanos(),
               seconds -> {
+                idleReplicas.add(replica);
                 measureJoin(replica);
                 onReady.run();
               });
