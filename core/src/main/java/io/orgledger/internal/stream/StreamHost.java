@@ -147,15 +147,20 @@ final class StreamHost {
     streams.values().forEach(StreamWriter::endStream);
   }
 
+  /** Late in a quick deploy, no member is joined. */
+  static boolean mayGrant(Member.State state) {
+    return state == Member.State.JOINED || state == Member.State.JOINING;
+  }
+
   private boolean isAvailable() {
     return lifetime.isActive()
-        && hasState(Member.State.JOINED)
+        && mayGrant(getMemberState())
         && streams.values().stream().noneMatch(StreamWriter::isDeletionDenied);
   }
 
-  private boolean hasState(Member.State state) {
+  private Member.State getMemberState() {
     Member self = peers.getView().findMember(logId);
-    return self != null && self.state() == state;
+    return self == null ? Member.State.STANDBY : self.state();
   }
 
   private WriterStatus.Builder describeStatus() {
@@ -182,13 +187,14 @@ final class StreamHost {
   private void runTick() {
     scheduler.schedule(TICK_NANOS, this::runTick);
     // A draining writer serves its holders until they have moved.
-    if (!hasState(Member.State.JOINED) && !hasState(Member.State.DRAINING)) {
+    if (!mayGrant(getMemberState()) && getMemberState() != Member.State.DRAINING) {
       endStreams();
     }
     shedLoad();
     if (!getOpenAttachments().isEmpty()
         && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
       announcer.startAnnouncing();
+      requireNonNull(streams.get(lastStreamNumber)).adaptInterval(sumLoad(getOpenAttachments()));
     }
     boolean retriesDeletions = !purges.isEmpty() || ++tickCount % DENIED_DELETION_RETRY_TICKS == 0;
     for (StreamWriter stream : streams.values()) {

@@ -147,6 +147,8 @@ public final class StreamSender {
   /** Batches leave at this time plus multiples of the put interval. */
   private long sendPhaseNanos;
 
+  private long putIntervalNanos;
+
   StreamSender(
       long logId,
       Scheduler processScheduler,
@@ -158,6 +160,7 @@ public final class StreamSender {
     this.listener = listener;
     this.peers = peers;
     this.settings = settings;
+    putIntervalNanos = settings.putIntervalNanos();
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
     planner = new AttachmentPlanner(logId, scheduler, peers, settings, store::getFeatureLevel);
@@ -208,7 +211,7 @@ public final class StreamSender {
   /** Returns the time until a batch must leave to be in the writer's next put. */
   public long getSendDelayNanos() {
     long nowNanos = scheduler.getNanos();
-    return Math.floorMod(sendPhaseNanos - nowNanos - 1, settings.putIntervalNanos()) + 1;
+    return Math.floorMod(sendPhaseNanos - nowNanos - 1, putIntervalNanos) + 1;
   }
 
   /** Adds the batch with the next number, and sends it if the log is attached. */
@@ -397,6 +400,10 @@ public final class StreamSender {
     boolean savesBatch = progress.getSavedBatch() > lastSavedBatch;
     if (isCurrent) {
       reportedNextSlot = Math.max(reportedNextSlot, progress.getNextSlot());
+      putIntervalNanos =
+          progress.getPutIntervalNanos() > 0
+              ? progress.getPutIntervalNanos()
+              : settings.putIntervalNanos();
       sendPhaseNanos = scheduler.getNanos() + progress.getNextPutDelayNanos() - sendLeadNanos;
       if (progress.getClosed()) {
         replaceWriter();

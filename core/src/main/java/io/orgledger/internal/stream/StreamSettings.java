@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * The policy of the commit stream; journal/decisions/commit/commit-stream.md has its measurements.
  *
  * @param zone a log attaches only to a stream writer with an equal zone
- * @param putIntervalNanos time between the puts of two segments
+ * @param putIntervalNanos the longest time between two ticks of a {@link SlotClock}
  * @param lateNanos time after which a slot is resent, and an unconfirmed batch gets a root commit
  * @param rootIntervalNanos time between two roots of an attached log; it detaches if idle this long
  * @param minWritesPerSecond load from which a log attaches

@@ -25,6 +25,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the slots of one stream with segments (rule 14), and deletes those below every pin (rule
@@ -77,7 +78,7 @@ final class StreamWriter {
   private final StreamPeers peers;
   private final StreamSettings settings;
   private final Metrics.Counter segmentCount;
-  private final long originNanos;
+  private final SlotClock clock;
 
   /** The attachments that have a pin, by number. */
   private final Map<Long, Attachment> attachments = new LinkedHashMap<>();
@@ -105,7 +106,7 @@ final class StreamWriter {
   /** The lowest slot whose put has met a tombstone. */
   private long firstTombstoneSlot = Long.MAX_VALUE;
 
-  private boolean putScheduled;
+  private Scheduler.@Nullable Cancellable putTimer;
   private boolean deletionDenied;
   private State state = State.OPEN;
 
@@ -125,8 +126,8 @@ final class StreamWriter {
     this.peers = peers;
     this.settings = settings;
     segmentCount = metrics.getCounter("stream_segments_total");
-    originNanos = scheduler.getNanos();
-    pacer = new SegmentPacer(settings.lateNanos(), originNanos);
+    clock = new SlotClock(settings.putIntervalNanos(), scheduler.getNanos());
+    pacer = new SegmentPacer(settings.lateNanos(), scheduler.getNanos());
     slots = new SlotStore(store);
     reservations = new SlotReservations(logId, streamNumber, slots, confirmLogOpen);
     reservations.reserveAhead(nextSlot, this::schedulePut);
@@ -165,11 +166,29 @@ final class StreamWriter {
     }
     attachment.writesPerSecond = append.getWritesPerSecond();
     attachment.lastMessageNanos = scheduler.getEventNanos();
-    if (attachment.tryAppend(append)) {
-      schedulePut();
-    } else {
+    if (!attachment.tryAppend(append)) {
       closeAttachment(attachment);
+    } else if (hasBatchOfEveryHolder()
+        && mayStartSlot()
+        && clock.tryAdvanceTick(scheduler.getNanos())) {
+      putSegment();
+    } else {
+      schedulePut();
     }
+  }
+
+  /** Holders send ahead of the tick in case they are late, so the put need not wait for it. */
+  private boolean hasBatchOfEveryHolder() {
+    for (Attachment attachment : attachments.values()) {
+      if (attachment.isOpen() && !attachment.hasNewBatch()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void adaptInterval(GroupLoad load) {
+    clock.adaptInterval(load, scheduler.getNanos());
   }
 
   /**
@@ -278,15 +297,10 @@ final class StreamWriter {
     return attachments.values().stream().filter(Attachment::isOpen).toList();
   }
 
-  private long getNextPutDelayNanos() {
-    return settings.putIntervalNanos()
-        - (scheduler.getNanos() - originNanos) % settings.putIntervalNanos();
-  }
-
   private void schedulePut() {
-    if (!putScheduled && mayStartSlot()) {
-      putScheduled = true;
-      scheduler.schedule(getNextPutDelayNanos(), this::putSegment);
+    if (putTimer == null && mayStartSlot()) {
+      putTimer =
+          scheduler.schedule(clock.getTickDelayNanos(scheduler.getNanos()), this::putSegment);
     }
   }
 
@@ -303,7 +317,10 @@ final class StreamWriter {
   }
 
   private void putSegment() {
-    putScheduled = false;
+    if (putTimer != null) {
+      putTimer.cancel();
+      putTimer = null;
+    }
     if (!mayStartSlot()) {
       return;
     }
@@ -401,10 +418,12 @@ final class StreamWriter {
   }
 
   private StreamProgress describeProgress(Attachment attachment) {
+    long intervalNanos = clock.getIntervalNanos();
     return StreamProgress.newBuilder()
         .setSavedBatch(attachment.getLastSavedBatch())
         .setNextSlot(nextSlot)
-        .setNextPutDelayNanos(getNextPutDelayNanos())
+        .setNextPutDelayNanos(clock.getTickDelayNanos(scheduler.getNanos()))
+        .setPutIntervalNanos(intervalNanos == settings.putIntervalNanos() ? 0 : intervalNanos)
         .setClosed(!attachment.isOpen())
         .build();
   }

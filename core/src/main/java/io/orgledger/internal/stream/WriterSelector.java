@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Decides which writers one log asks for an attachment, from the statuses that the writers of its
@@ -64,12 +63,14 @@ final class WriterSelector {
             .build());
   }
 
-  /** Returns whether {@code writerLogId} is joined, and not known to drain or to be unreachable. */
+  /**
+   * Returns whether {@code writerLogId} takes keys, and is not known to drain or to be unreachable.
+   */
   boolean isAvailable(long writerLogId) {
     Member member = peers.getView().findMember(writerLogId);
     Entry entry = entriesByLogId.get(writerLogId);
     return member != null
-        && member.state() == Member.State.JOINED
+        && StreamHost.mayGrant(member.state())
         && (entry == null || isExpired(entry) || !entry.status().getUnavailable());
   }
 
@@ -118,16 +119,16 @@ final class WriterSelector {
     return rankMembers().stream().takeWhile(member -> member.logId() != writerLogId).toList();
   }
 
+  /** Joining members come last, since they compile code and take keys over. */
   private List<Candidate> rankMembers() {
-    Map<Long, Candidate> candidatesByScore = new TreeMap<>();
-    for (Member member : peers.getView().getMembers()) {
-      if (isAvailable(member.logId())) {
-        candidatesByScore.put(
-            Text.computeHash(settings.zone() + "/" + member.name()),
-            new Candidate(member.logId(), /* requiresGroup= */ false));
-      }
-    }
-    return List.copyOf(candidatesByScore.values());
+    return peers.getView().getMembers().stream()
+        .filter(member -> isAvailable(member.logId()))
+        .sorted(
+            Comparator.comparing((Member member) -> member.state() != Member.State.JOINED)
+                .thenComparingLong(
+                    member -> Text.computeHash(settings.zone() + "/" + member.name())))
+        .map(member -> new Candidate(member.logId(), /* requiresGroup= */ false))
+        .toList();
   }
 
   /** Returns the available writers that have attachments, oldest group first. */

@@ -45,6 +45,23 @@ class WriterChoiceFleetTest {
     assertThat(phase.writes().getOtherKeyWrites().getPercentileMillis(99)).isLessThan(maxP99Millis);
   }
 
+  @Test
+  void shortensSlotsWhenLoadPaysForThem() {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 8, /* writesPerSecond= */ 900);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+
+    Phase busy = simulation.runSteadyLoad(Duration.ofSeconds(5));
+    simulation.setWritesPerReplicaSecond(200);
+    simulation.runSteadyLoad(Duration.ofSeconds(2));
+    long startSegmentCount = simulation.sumMetric("stream_segments_total");
+    simulation.runSteadyLoad(Duration.ofSeconds(2));
+
+    assertThat(simulation.sumMetric("stream_segments_total") - startSegmentCount)
+        .isBetween(95L, 105L);
+    simulation.finish();
+    assertThat(busy.writes().getAllWrites().getPercentileMillis(99)).isLessThan(85);
+  }
+
   /** A holder commits a root every 2 s, and at least one more for each change of its writer. */
   private static void assertStreamCountSettles(FleetSimulation simulation, int expectedCount) {
     simulation.runSteadyLoad(Duration.ofSeconds(4));
