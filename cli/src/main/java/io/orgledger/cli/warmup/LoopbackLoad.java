@@ -28,13 +28,15 @@ final class LoopbackLoad {
   static final String API_TOKEN = "warm-up";
 
   private static final int READ_PERIOD = 50;
-  private static final int LARGE_WRITE_COUNT = 500;
-  private static final String LARGE_ID_PREFIX = "x".repeat(120);
+  private static final int LARGE_BATCH_SIZE = 120;
+  private static final String LONG_METER_PREFIX = "m".repeat(240);
 
   private final Vertx vertx;
   private final HttpClient client;
   private final WarmUp.Size size;
   private final String timestamp = Instant.now().toString();
+
+  private int largeWriteCount;
 
   // Confined to the event loop.
   private int sentCount;
@@ -68,13 +70,19 @@ final class LoopbackLoad {
     return done.future();
   }
 
-  /** Sends one request whose writes to {@code key} are too large for a root, and go to a run. */
-  Future<?> sendLargeWrites(String key) {
+  /** Sends one request that adds much to the log for little CPU, with new meters of all keys. */
+  Future<?> sendLargeWrites() {
     String events =
-        IntStream.range(0, LARGE_WRITE_COUNT)
-            .mapToObj(index -> encodeEvent(LARGE_ID_PREFIX + index, key))
+        IntStream.range(largeWriteCount, largeWriteCount + LARGE_BATCH_SIZE)
+            .mapToObj(
+                index -> encodeEvent("large-" + index, getKey(index), LONG_METER_PREFIX + index))
             .collect(joining(","));
+    largeWriteCount += LARGE_BATCH_SIZE;
     return sendRequest(HttpMethod.POST, "/v1/events", encodeBatch(events));
+  }
+
+  private String getKey(int index) {
+    return "org-" + index % size.keyCount;
   }
 
   private void sendNextRequest(Promise<Void> loop) {
@@ -85,12 +93,14 @@ final class LoopbackLoad {
     }
     remainingCount--;
     int index = ++sentCount;
-    String key = "org-" + index % size.keyCount;
+    String key = getKey(index);
     Future<Buffer> response =
         index > size.keyCount && index % READ_PERIOD == 0
             ? sendRequest(HttpMethod.GET, "/v1/orgs/" + key + "/usage", "")
             : sendRequest(
-                HttpMethod.POST, "/v1/events", encodeBatch(encodeEvent("event-" + index, key)));
+                HttpMethod.POST,
+                "/v1/events",
+                encodeBatch(encodeEvent("event-" + index, key, "calls")));
     response.onSuccess(unused -> sendNextRequest(loop)).onFailure(loop::fail);
   }
 
@@ -98,12 +108,14 @@ final class LoopbackLoad {
     return "{\"events\":[" + events + "]}";
   }
 
-  private String encodeEvent(String id, String key) {
+  private String encodeEvent(String id, String key, String meter) {
     return "{\"id\":\""
         + id
         + "\",\"org\":\""
         + key
-        + "\",\"meter\":\"calls\",\"quantity\":7,\"timestamp\":\""
+        + "\",\"meter\":\""
+        + meter
+        + "\",\"quantity\":7,\"timestamp\":\""
         + timestamp
         + "\"}";
   }

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +32,6 @@ public final class WarmUp implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
-  /** Placement prefers warm-up-1 to warm-up-3 for this key. */
-  static final String KEY_OF_FIRST_REPLICA = "org-0";
 
   /** Enough for a fence to read several segments. */
   private static final int MIN_SEGMENT_COUNT = 8;
@@ -126,20 +125,35 @@ public final class WarmUp implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     Replica holder = fleet.holder();
     LoopbackLoad load = fleet.load();
-    // Before the successor joins, the holder has every key.
-    EventLoops.waitFor(load.sendLargeWrites(KEY_OF_FIRST_REPLICA));
+    repeatUntilIncrease(holder, "log_spills_total", 1, load::sendLargeWrites, deadlineNanos);
     Replica successor = startReplica("warm-up-3", fleet.store());
-    long endSegmentCount = getSegmentCount(holder) + MIN_SEGMENT_COUNT;
-    while (getSegmentCount(holder) < endSegmentCount && System.nanoTime() - deadlineNanos < 0) {
-      EventLoops.waitFor(load.sendRequests(size.connectionCount, deadlineNanos));
-    }
+    repeatUntilIncrease(
+        holder,
+        "stream_segments_total",
+        MIN_SEGMENT_COUNT,
+        () -> load.sendRequests(size.connectionCount, deadlineNanos),
+        deadlineNanos);
     ((EmbeddedReplica) holder).abort();
     EventLoops.waitFor(load.sendRequests(2 * size.keyCount, deadlineNanos));
     return successor;
   }
 
-  private static long getSegmentCount(Replica replica) {
-    return replica.getMetrics().join().getOrDefault("stream_segments_total", 0L);
+  /** Repeats {@code requests} until the replica's {@code counter} has grown by {@code increase}. */
+  private static void repeatUntilIncrease(
+      Replica replica,
+      String counter,
+      int increase,
+      Supplier<Future<?>> requests,
+      long deadlineNanos) {
+    LongSupplier count = () -> replica.getMetrics().join().getOrDefault(counter, 0L);
+    long endCount = count.getAsLong() + increase;
+    while (count.getAsLong() < endCount) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new IllegalStateException(
+            counter + " has not reached " + endCount + " in " + TIMEOUT);
+      }
+      EventLoops.waitFor(requests.get());
+    }
   }
 
   private Replica startReplica(String name, StoreLocation store) {

@@ -32,9 +32,8 @@ final class WarmUpTest {
       Replica successor = warmUp.exerciseFailover(fleet, WarmUp.Size.SHORT);
 
       assertThat(successor.getRecentHandoffs().join())
-          .filteredOn(handoff -> handoff.key().equals(WarmUp.KEY_OF_FIRST_REPLICA))
           .extracting(Handoff::cause)
-          .containsExactly("sealed");
+          .contains("sealed");
     }
   }
 }
