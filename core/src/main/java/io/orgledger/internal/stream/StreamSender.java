@@ -58,6 +58,12 @@ public final class StreamSender {
   /** A batch leaves this long, plus one round trip, before the put of its segment. */
   private static final long SEND_LEAD_NANOS = MILLISECONDS.toNanos(4);
 
+  /**
+   * A log in its own stream commits roots this many times as often. If its process dies, nobody
+   * answers a close, and the seal must read every segment since the last root.
+   */
+  private static final int OWN_STREAM_ROOT_FACTOR = 4;
+
   private enum State {
     DETACHED,
     GRANTED,
@@ -90,6 +96,7 @@ public final class StreamSender {
   }
 
   private final Lifetime lifetime = new Lifetime();
+  private final long logId;
   private final Scheduler scheduler;
   private final StoreClient store;
   private final StreamPeers peers;
@@ -157,6 +164,7 @@ public final class StreamSender {
       StreamSettings settings,
       Metrics metrics,
       Listener listener) {
+    this.logId = logId;
     this.listener = listener;
     this.peers = peers;
     this.settings = settings;
@@ -199,7 +207,12 @@ public final class StreamSender {
 
   /** Returns whether a root should move the pin. No write waits for that root. */
   public boolean isRootIntervalOver() {
-    return isSending() && lastBatchNanos - lastRootNanos >= settings.rootIntervalNanos();
+    return isSending() && lastBatchNanos - lastRootNanos >= getRootIntervalNanos();
+  }
+
+  private long getRootIntervalNanos() {
+    boolean isOwnStream = attachment.getWriterLogId() == logId;
+    return settings.rootIntervalNanos() / (isOwnStream ? OWN_STREAM_ROOT_FACTOR : 1);
   }
 
   /** The batch of a root keeps an idle log attached, and the root advances its pin. */
@@ -423,9 +436,9 @@ public final class StreamSender {
   }
 
   /** A reset connection shows a killed writer long before a batch is overdue. */
-  void onMessagesLost(long logId) {
-    if (hasAttachment() && logId == attachment.getWriterLogId()) {
-      planner.recordUnreachable(logId);
+  void onMessagesLost(long peerLogId) {
+    if (hasAttachment() && peerLogId == attachment.getWriterLogId()) {
+      planner.recordUnreachable(peerLogId);
       replaceWriter();
     }
   }
