@@ -113,6 +113,8 @@ final class Router {
               PrefetchHint.newBuilder()
                   .setKey(call.request.getKey())
                   .setLogId(owner.logId())
+                  .setIdHigh(call.request.getIdHigh())
+                  .setIdLow(call.request.getIdLow())
                   .build());
     }
   }

@@ -55,7 +55,11 @@ final class PrefetchHints {
         outbox
             .getMessage(successor.logId(), call.getKey().length())
             .addPrefetchHints(
-                PrefetchHint.newBuilder().setKey(call.getKey()).setLogId(call.targetLogId));
+                PrefetchHint.newBuilder()
+                    .setKey(call.getKey())
+                    .setLogId(call.targetLogId)
+                    .setIdHigh(call.request.getIdHigh())
+                    .setIdLow(call.request.getIdLow()));
       }
     }
   }

@@ -237,6 +237,19 @@ final class RoundStarter {
     }
   }
 
+  /** Starts the reads of the request ids that {@code write} needs, if {@code stored} is small. */
+  void preloadRequestIds(StoredHead stored, Request write) {
+    Snapshot snapshot = stored.head().getSnapshot();
+    if (snapshot.getIdRunsCount() == 0 || snapshot.getSerializedSize() > MAX_FOLDED_ITEM_BYTES) {
+      return;
+    }
+    try {
+      preloadRequestIds(stateStore.openState(stored.head().getKey(), snapshot), write);
+    } catch (CorruptObjectException e) {
+      // The replay reports it.
+    }
+  }
+
   /** Starts the reads of the request ids that {@code write} needs, while the head is put. */
   void preloadRequestIds(KeyState finalState, Request write) {
     PagePins pins = new PagePins();

@@ -13,6 +13,7 @@ import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
@@ -234,6 +235,9 @@ final class Takeover {
   /** The first of {@link #calls} that arrived before the current head read. */
   private int earlierCallCount;
 
+  /** Has only the id of the request that a hint was sent for. */
+  private @Nullable Request hintedRequest;
+
   private long holderLogId;
   private int holderRefusalCount;
   private long activityNanos;
@@ -348,12 +352,14 @@ final class Takeover {
     };
   }
 
-  /** Notes that {@code logId} probably holds the key, unless a prefetch would add nothing. */
-  boolean tryAddHint(long logId) {
+  /** Notes that the hint's log probably holds the key, unless a prefetch would add nothing. */
+  boolean tryAddHint(PrefetchHint hint) {
     if (isRunning() || state == State.DEFERRED || offers.getHead() != null || !offers.isEmpty()) {
       return false;
     }
-    holderLogId = logId;
+    holderLogId = hint.getLogId();
+    hintedRequest =
+        Request.newBuilder().setIdHigh(hint.getIdHigh()).setIdLow(hint.getIdLow()).build();
     return true;
   }
 
@@ -589,6 +595,7 @@ final class Takeover {
       // The refusal in putHead would come after a read of the log's indexes.
       finish(null, call -> router.refuseCall(call, ErrorResponses.TOO_MANY_KEYS));
     } else if (isPrefetch ? reader.mayPrefetchLog(logId) : mayReadLog(logId, offer != null)) {
+      preloadRequestIds(stored);
       readLog(stored, isLive, ReadReservation.MAX_UNRESERVED_BYTES);
     } else if (isPrefetch) {
       offers.retainHead(stored);
@@ -596,6 +603,14 @@ final class Takeover {
     } else {
       offers.retainHead(stored);
       awaitOffer(logId, offer != null);
+    }
+  }
+
+  /** The first write needs those pages before the head put, so they load beside the records. */
+  private void preloadRequestIds(StoredHead stored) {
+    Request request = calls.isEmpty() ? hintedRequest : calls.get(0).request;
+    if (request != null && (request.getIdHigh() != 0 || request.getIdLow() != 0)) {
+      starter.preloadRequestIds(stored, request);
     }
   }
 

@@ -142,7 +142,7 @@ final class TakeoverTable implements Takeover.Host {
       return;
     }
     Takeover takeover = tryGetOrCreateTakeover(key);
-    if (takeover != null && takeover.tryAddHint(hint.getLogId())) {
+    if (takeover != null && takeover.tryAddHint(hint)) {
       long hintNanos = scheduler.getNanos();
       suspectLogIds.add(hint.getLogId());
       takeover.deferStart(

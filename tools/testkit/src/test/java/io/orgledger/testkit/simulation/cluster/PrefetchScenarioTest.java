@@ -67,6 +67,26 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void readsNoPageBetweenSealAndHeadPut() {
+    while (scenario.getHead().getSnapshot().getIdRunsCount() == 0) {
+      submitWrites(holder, Collections.nCopies(200, KEY)).forEach(scenario::waitForResponse);
+    }
+    List<LogState> statesAtPageRead = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isGet(ObjectNames.getPagePrefix(KEY))) {
+            statesAtPageRead.add(scenario.audit.getRoot(holderLogId).getState());
+          }
+          return StoreFault.NONE;
+        });
+    scenario.isolateReplica(holder);
+
+    scenario.saveWrites(entryPoint, 1);
+
+    assertThat(statesAtPageRead).containsOnly(LogState.LOG_STATE_OPEN);
+  }
+
+  @Test
   void readsHeadBeforeKilledHolderIsSealed() {
     List<LogState> statesAtHeadRead = new ArrayList<>();
     scenario.store.setFaultSelector(
