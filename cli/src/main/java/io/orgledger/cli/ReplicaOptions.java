@@ -127,6 +127,13 @@ final class ReplicaOptions {
   @Nullable Long standbyMillis;
 
   @Option(
+      names = "--stall-tolerance-ms",
+      paramLabel = "MS",
+      description =
+          "The longest stall of a peer that never moves its keys, from 600 to 1000. A lower value shortens the failover after a pause, partition or power loss. Default: 1000.")
+  @Nullable Long stallToleranceMillis;
+
+  @Option(
       names = "--max-clock-skew",
       paramLabel = "SECONDS",
       description =
@@ -166,6 +173,9 @@ final class ReplicaOptions {
     }
     if (standbyMillis != null) {
       builder.setStandbyDuration(Duration.ofMillis(standbyMillis));
+    }
+    if (stallToleranceMillis != null) {
+      builder.setStallTolerance(Duration.ofMillis(stallToleranceMillis));
     }
     if (maxClockSkewSeconds != null) {
       builder.setMaxClockSkew(Duration.ofSeconds(maxClockSkewSeconds));

@@ -55,6 +55,8 @@ public final class ReplicaBuilder {
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
+  private Duration stallTolerance =
+      Duration.ofNanos(MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS);
   private Duration maxViewDelay = Duration.ZERO;
   private boolean featureLevelHeld;
   private Duration featureLevelRiseDelay = FeatureLevelMonitor.DEFAULT_RISE_DELAY;
@@ -315,6 +317,25 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets the longest stall of a peer that this replica never takes for a failure, from 600 ms to
+   * the default of 1 second. Give all replicas the same value. A lower one shortens the failover
+   * after a pause, a partition or a power loss by the difference, but a longer stall then moves all
+   * of that peer's keys. Lower it only where replicas have dedicated cores and short garbage
+   * collections (journal/decisions/membership/fast-failover.md).
+   */
+  public ReplicaBuilder setStallTolerance(Duration stallTolerance) {
+    Duration minimum = Duration.ofNanos(MembershipSettings.MIN_STALL_TOLERANCE_NANOS);
+    Duration maximum = Duration.ofNanos(MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS);
+    if (stallTolerance.compareTo(minimum) < 0 || stallTolerance.compareTo(maximum) > 0) {
+      throw new IllegalArgumentException(
+          "stallTolerance must be from %d to %d ms, got %s"
+              .formatted(minimum.toMillis(), maximum.toMillis(), stallTolerance));
+    }
+    this.stallTolerance = stallTolerance;
+    return this;
+  }
+
+  /**
    * Sets for how long all live members must have run this release before this replica raises the
    * cluster's feature level, which ends the possibility of a rollback. Default: 24 hours.
    */
@@ -377,6 +398,7 @@ public final class ReplicaBuilder {
         requestTimeout,
         commandTimeout,
         standbyDuration,
+        stallTolerance,
         maxViewDelay,
         maxClockSkew,
         featureLevelHeld,

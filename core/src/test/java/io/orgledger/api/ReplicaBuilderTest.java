@@ -48,6 +48,9 @@ class ReplicaBuilderTest {
     assertRefused(
         () -> newBuilder().setMaxClockSkew(Duration.ofSeconds(4)),
         "maxClockSkew must be at least PT5S");
+    assertRefused(
+        () -> newBuilder().setStallTolerance(Duration.ofMillis(599)),
+        "stallTolerance must be from 600 to 1000 ms");
     assertRefused(Replica.newBuilder()::build, "store must be set");
     assertRefused(newBuilder().setListenAddress("7000")::build, "must be HOST:PORT, got 7000");
     // Peers could not parse an IPv6 address without brackets.

@@ -22,6 +22,7 @@ public record ReplicaSettings(
     Duration requestTimeout,
     Duration commandTimeout,
     Duration standbyDuration,
+    Duration stallTolerance,
     Duration maxViewDelay,
     Duration maxClockSkew,
     boolean holdsFeatureLevel,

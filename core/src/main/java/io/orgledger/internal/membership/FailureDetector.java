@@ -234,7 +234,8 @@ final class FailureDetector implements RootWatch.Policy {
       }
       position = member.logId();
       Link link = links.getLink(member);
-      links.monitor(link, PING_INTERVAL_TICKS, distance < Overlay.NEIGHBORS_PER_SIDE);
+      links.monitor(
+          link, getPingIntervalTicks(ascending, distance), distance < Overlay.NEIGHBORS_PER_SIDE);
       if (isSilent(link)) {
         suspects.add(link);
       }
@@ -252,6 +253,19 @@ final class FailureDetector implements RootWatch.Policy {
         distanceLimit += EXPANSION_FACTOR;
       }
     }
+  }
+
+  /**
+   * Silence counts from the first unanswered ping, so the monitor that seals first pings twice as
+   * often, and the two that seal last half as often.
+   */
+  private static int getPingIntervalTicks(boolean ascending, int distance) {
+    if (distance == 0 && ascending) {
+      return PING_INTERVAL_TICKS / 2;
+    }
+    return distance == Overlay.NEIGHBORS_PER_SIDE - 1
+        ? 2 * PING_INTERVAL_TICKS
+        : PING_INTERVAL_TICKS;
   }
 
   private void suspectAfterDelay(Set<Link> suspects, Link link) {

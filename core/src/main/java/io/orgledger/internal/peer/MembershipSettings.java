@@ -30,6 +30,12 @@ public record MembershipSettings(
     boolean holdsFeatureLevel) {
   public static final long DEFAULT_STANDBY_NANOS = SECONDS.toNanos(4);
 
+  /** Also the maximum, since other timeouts of a failover are chosen to exceed it. */
+  public static final long DEFAULT_STALL_TOLERANCE_NANOS = SECONDS.toNanos(1);
+
+  /** Leaves a suspect that runs 400 ms to advance its root. */
+  public static final long MIN_STALL_TOLERANCE_NANOS = MILLISECONDS.toNanos(600);
+
   public MembershipSettings {
     if (name.isEmpty() || address.isEmpty()) {
       throw new IllegalArgumentException(
@@ -76,6 +82,21 @@ public record MembershipSettings(
         listIntervalNanos,
         standbyNanos,
         viewDelayNanos,
+        holdsFeatureLevel);
+  }
+
+  /** Sets the seal wait so that a stall of {@code toleranceNanos} ends one tick before a seal. */
+  public MembershipSettings withStallTolerance(long toleranceNanos) {
+    long tickNanos = pingIntervalNanos / TickClock.PING_INTERVAL_TICKS;
+    return new MembershipSettings(
+        name,
+        address,
+        pingIntervalNanos,
+        suspicionTimeoutNanos,
+        toleranceNanos + tickNanos - suspicionTimeoutNanos,
+        listIntervalNanos,
+        standbyNanos,
+        maxViewDelayNanos,
         holdsFeatureLevel);
   }
 

@@ -68,6 +68,26 @@ class FailureDetectionTest {
   }
 
   @SeededTest
+  void sealsPausedReplicaSoonAfterStallTolerance(long seed) {
+    long toleranceMillis = seed % 2 == 0 ? 600 : 1000;
+    Fleet fleet = new Fleet(seed);
+    fleet.stallToleranceNanos = Duration.ofMillis(toleranceMillis).toNanos();
+    fleet.startReplicas(8);
+    fleet.waitUntilConverged();
+    fleet.warmUp();
+    fleet.get(1).process.pause();
+    fleet.runForMillis(toleranceMillis);
+    fleet.get(1).process.resume();
+    fleet.runForMillis(10_000 + fleet.world.getRandom().nextInt(200));
+    assertThat(fleet.getSealCount()).isZero();
+
+    fleet.get(0).process.pause();
+
+    // The tick of the first ping, a tick of margin, and the seal's put with its gossip.
+    assertThat(fleet.waitUntilFirstAreSealed(1)).isLessThan(toleranceMillis + 300);
+  }
+
+  @SeededTest
   void sealsReplicaThatReachesPeersButNotStore(long seed) {
     Fleet fleet = Fleet.start(seed, 5);
     FakeReplica cut = fleet.get(0);

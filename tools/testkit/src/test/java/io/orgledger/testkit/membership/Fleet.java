@@ -36,6 +36,8 @@ final class Fleet {
   long maxViewDelayNanos;
   private long stallEndNanos;
 
+  long stallToleranceNanos = MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS;
+
   Fleet(long seed) {
     world = new SimulatedWorld(seed);
   }
@@ -77,7 +79,9 @@ final class Fleet {
 
   FakeReplica startReplica(String name, String address) {
     MembershipSettings settings =
-        MembershipSettings.of(name, address).withDelays(/* standbyNanos= */ 0, maxViewDelayNanos);
+        MembershipSettings.of(name, address)
+            .withDelays(/* standbyNanos= */ 0, maxViewDelayNanos)
+            .withStallTolerance(stallToleranceNanos);
     SimulatedProcess process = world.startProcess(address);
     FakeReplica replica =
         new FakeReplica(process, new FirewalledNetwork(process), settings, loaded);
