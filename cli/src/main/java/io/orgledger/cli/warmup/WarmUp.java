@@ -133,8 +133,10 @@ public final class WarmUp implements AutoCloseable {
         MIN_SEGMENT_COUNT,
         () -> load.sendRequests(size.connectionCount, deadlineNanos),
         deadlineNanos);
+    // Closing may outlast the seal, and only requests that wait for the seal cause prefetches.
+    Future<?> lastRequests = load.sendRequests(4 * size.keyCount, deadlineNanos);
     ((EmbeddedReplica) holder).abort();
-    EventLoops.waitFor(load.sendRequests(2 * size.keyCount, deadlineNanos));
+    EventLoops.waitFor(lastRequests);
     return successor;
   }
 
