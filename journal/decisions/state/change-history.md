@@ -1,0 +1,133 @@
+# Change history and consistent cuts
+
+Status: a design with a model (`model/cut.pml`) and a prototype of the encoding. [Build order](#build-order) says what exists.
+
+## Problem
+
+- An application moved credits between keys through the outbox. A restore of its live export turned 13,590 credits into 13,580. `LiveExportTest` shows that fault with 40 keys.
+- After the loss of a bucket, 342 of 884 acknowledged events remained. No organization can return to an earlier state, and an invoice line has no events behind it.
+
+The store has only each key's latest state. A `Delta` merges writes and has no times, and rule 12 deletes replaced pages. The budget for a history is $0.02 for each million writes plus
+storage, 5 ms of p99 and 20% of the batch throughput. A standby may lose 10 s of writes.
+
+## The record
+
+Each write emits one change record in `KeyState.applyWrite`. The record is saved by the commit of its write, so it has that commit's fencing, and (key, version) identifies it.
+
+| Part | Needed by |
+| --- | --- |
+| Version, round, causal time | Order, the detection of gaps, cuts |
+| Request id with its text, hash, result | A standby's deduplication; the events of an invoice. The state has only a fingerprint, so the text must now travel with the request |
+| Command, version, input | The feed; events with their properties |
+| The new value of each written entry | A standby, which applies records without application code |
+| The old value of each written entry | Past reads and restores, which undo records from the present state and so need no base snapshot |
+
+A replay of commands would make records smaller, but needs every past version of the application's code. A blind `put` does not read the old value, and must not start to.
+Its record omits that value, and the checkpoint that rewrites the leaf adds it as a record of its own. An erasure is a record without old values, and ends the key's history.
+Timers and outbox entries are entries, so they need nothing more.
+
+## The archive
+
+### Measurements
+
+A standalone prototype encoded 675,000 generated events, which is 30 minutes of one replica at the reference scale: 375 writes/s on 5,000 keys. An event has a random UUID, one of three meters, a quantity,
+a timestamp and 78 bytes of JSON properties. It writes two entries, with new and old values. Blocks have 64 KB. CPU is thread time for grouping, encoding and compression, in three runs with different seeds on a busy machine.
+Each zstd block was decompressed and compared. The prototype has no request hash, result or round, and is not in the repository.
+
+| Object | Codec | Bytes for each event: uniform; Zipf 0.99 | CPU in µs, uniform | Zipf |
+| --- | --- | --- | --- | --- |
+| Log, 5 s, arrival order | None | 217; 218 | 0.18, 0.14, 0.12 | 0.22, 0.26, 0.18 |
+| Log, 5 s, arrival order | Deflate 1 | 80; 80 | 2.5, 2.6, 2.3 | 2.4, 2.1, 2.3 |
+| Log, 5 s, arrival order | zstd 1 | 69; 69 | 0.69, 0.77, 0.73 | 0.78, 0.59, 0.74 |
+| Log, 5 s, by key | zstd 1 | 67; 61 | 0.65, 0.73, 0.70 | 0.71, 0.65, 0.65 |
+| Log, 10 minutes, by key | zstd 1 | 55; 55 | 1.3, 1.3, 1.1 | 1.1, 1.1, 1.0 |
+| Key, 5 s | zstd 1 | 167; 112 | 5.5, 5.4, 5.3 | 2.9, 3.4, 3.0 |
+| Key, 30 minutes | zstd 1 | 55; 55 | 1.3, 1.5, 1.3 | 1.3, 1.2, 1.5 |
+
+Decompression of large blocks takes 0.12 to 0.38 µs. Of the 55 bytes, the entries take 14 and the properties 9; the random id alone has 15 that no codec removes. The JDK's Deflate takes three times the CPU
+of zstd, for 17% more bytes, so the archive is worth a dependency on zstd.
+
+### Costs
+
+These are computed, at the reference scale of 400 replicas, 2 million keys and 150,000 writes/s. By rule 20 an object costs two puts and a GET, $10.40 a million, so the budget allows one object for 520 writes.
+
+| Layout | $ for each million writes | A past read over 35 days | Feed and standby | Erasure |
+| --- | --- | --- | --- | --- |
+| Key, at each checkpoint | 0.077; Zipf 0.078 | 1,680 objects | 30 minutes late, and must list 2 million prefixes | Deletes one prefix |
+| Key, 5 s | 8.6 | 190,000 objects | 125,000 objects a second | Deletes one prefix |
+| Log, 5 s | 0.0055 | Searches 605,000 objects | 80 objects a second | Rewrites up to 190,000 objects, 24 GB |
+| Log, 5 s, merged each hour | 0.0058 | 840 indexes and ranges | The same | Rewrites 840 objects, 62 GB |
+| **Log, 5 s and 10 minutes; then key, 6 hours** | **0.013** | 140 objects of the key, and up to 156 recent ranges | The same | Deletes one prefix, and rewrites up to 156 objects, 460 MB |
+
+Neither kind of archive suffices alone. Archives of keys cost four times the budget and are too late for a standby. Archives of logs make an erasure rewrite tens of gigabytes, which does not fit its 2 minutes.
+Erasure by the deletion of an encryption key would allow them, but an erasure promises to delete every copy. The chosen layout has three tiers:
+
+1. **Interval objects**, `changes/<log>/<number>`. The holder puts one every 5 s or at 8 MB, sorted by key, with an index: $0.0055. The feed and the standby read these.
+2. **Merged objects.** The holder merges 10 minutes of interval objects, and skips those of 8 MB: $0.0003.
+3. **Key objects**, `history/<key>/<first version>-<last version>`. Every 6 hours, each member reads one range of key hashes from all logs' objects ($0.0007), and puts one object for each key ($0.0064).
+   This must span logs: a deploy moves each key, and an object for each key and hourly holder would cost $0.04. Retention deletes whole key objects. The ranges are also the feed's and the standby's partitions.
+
+Storage for 35 days adds $0.0015. Sixteen replicas with 15,000 writes/s on 80,000 keys pay $0.005. Three replicas with 100 writes/s on 10,000 keys pay $0.11, over the budget but small beside their commits.
+
+Batches take 14 to 17 µs of CPU for each write, so 80% of their throughput leaves 3.6 to 4.3 µs. A saturated log skips tier 2, and tiers 1 and 3 take 2.0 to 2.7 µs: 84 to 89%.
+At the throughput target of a million writes/s the same work leaves 75 to 80%, a miss. Neither figure includes the upload, or the 217 bytes that each write adds to its commit. At the reference scale a segment of 150 writes grows by
+33 KB, which is 5 ms in the store model and the whole latency budget. So a batch's records must be compressed before the commit, and both figures measured on real processes before history is on by default.
+
+### Rules for the archive
+
+- A log keeps a change record until an interval object with it is saved. A checkpoint does not drop it, so checkpoints need no change.
+- A takeover's head carries no change records, except those of its own writes (rule 22), which the new holder's log archives. An ended round's records are archived by its holder or its log's recoverer, before the log is retired.
+- A record can be archived twice, so readers deduplicate by version. A gap in versions is an error, never a partial answer.
+- Only saved records are archived, so a fenced holder's late put has nothing wrong. Every put follows rule 20. An erasure rewrites tiers 1 and 2 in its step 3, and deletes tier 3 in its step 4.
+  A compaction that has read a key before its erasure must not put it afterwards: it puts its placeholder first, and then reads the key's erasure version.
+
+None of these rules is modelled yet.
+
+## Cuts
+
+A transfer is four writes: the sender's enqueue, its attempt, the receiver's credit, and the sender's completion. A cut is consistent if it has no credit without its enqueue, and no completion without its credit.
+A restore then delivers each pending entry again, and the receiver's request ids drop the repetitions.
+
+### Causal time
+
+Each write gets a hybrid logical time: the maximum of the holder's clock, the key's previous time, and the time in the message or answer that caused the write. A duplicate's answer has the receiver's time too.
+A key's time is part of its state, so it survives a takeover. Each interval object has a **closed time**, up to which its log will add no write. A later round must start above its predecessor's closed time, and a new log
+above that of all logs. The cut at time T has each key's writes up to T, and is complete once every log has closed T. A wrong clock makes T inexact, and never the cut inconsistent.
+
+Spin finds no violation in 20,306 states, with three keys, two chained transfers, repeated attempts and arbitrary clocks. It finds one for each of five mutants: no time in the message, in the answer or in a duplicate's answer, a time
+that a takeover loses, and a cut that is read before it is closed. The model closes each key, so the closing of logs still needs its own.
+
+### Outbox handlers
+
+My first plan was to use causal time for exports too. It covers only messages that the library carries. A handler is application code: it can reach the receiver through another process, a queue or HTTP, and no time follows it.
+For those, only the sender's side can be controlled.
+
+| Option | Verdict |
+| --- | --- |
+| Read changed keys again until none changes | Never ends under load, since each newer state has newer credits |
+| Keep completed entries, and deliver them again after a restore | Repairs a lost transfer, but not a credit without its debit |
+| Delay each attempt by the clocks' error | Puts a clock into a safety rule |
+| Every replica acknowledges a barrier | Needs a rule for each join, seal and rejoin during the export |
+| Keep a snapshot at each holder | Changes checkpoints and rule 12, and history replaces it |
+| Only detect deliveries | Correct, but no export of a busy fleet succeeds |
+| **Detect deliveries, and suspend them by a lease** | Chosen. Detection alone decides the result, so the lease may be late, lost or ignored |
+
+A write that starts an attempt or saves an answer stores its version as the key's **delivery version**. The export reads those of all keys, scans the keys, and reads them again. If none has changed, every credit during the scans has an
+enqueue from before them, and so has every completion a credit. Spin finds no violation in 147,171 states. It finds one if attempts or completions are not recorded, if an erasure drops the delivery version, or if either read is merged into the scan.
+
+The **delivery barrier** is a lease in `cluster`, which replicas already read every 10 s, so it costs no request while no export runs. An outbox that declares an external receiver, as the ledger's do, is neither recorded nor suspended.
+
+Its price is that transfers wait for the whole export, and that each key is read three times. With change records, the barrier surrounds only the choice of T: the export scans without it, and undoes each key's writes after T.
+The records then also show whether a delivery happened around T, which replaces the two further reads. A standby or a restore to a past time has no barrier, so it conserves only transfers that use the library's messages.
+
+## Build order
+
+1. Delivery versions and the barrier. Not built.
+2. Causal time in writes, responses and heads, and change records in commits. Measure p99 and batch throughput here, since they decide the default.
+3. Interval objects with closed times, their recovery and their erasure, with a model. `export --since` and the feed follow from these.
+4. Merged and key objects, and retention. Steps 3 and 4 must ship together, since only key objects bound an erasure.
+5. Past reads by undoing records, then exports at a time T, then the restore of chosen keys as a new version.
+6. `replicate`, which applies interval objects up to the lowest closed time, and `promote`.
+7. `transaction.send`, with a sequence number for each sender and the causal time. It needs only step 2.
+
+Everything stored needs a feature level, and the simulator checks each past read and cut against its reference model.
