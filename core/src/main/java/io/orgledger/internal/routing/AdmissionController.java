@@ -145,6 +145,10 @@ public final class AdmissionController {
     if (queue == coldKeys) {
       long nowNanos = scheduler.getEventNanos();
       queue.recordDepartures(1, nowNanos - call.arrivalNanos, 0, nowNanos);
+      // A caller that waits for each batch before it sends the next causes no standing queue.
+      if (queue.getRequestCount() == 0) {
+        queue.endCongestion();
+      }
     } else if (queue != stalledCalls) {
       allPeers.removeRequests(1, call.heavy);
       updateOverload();
