@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,8 @@ final class DueKeyRecovery {
 
   private static final int SLICE_KEY_COUNT = 1024;
 
-  /** After this many repeats without an acknowledgement, the offers yield to other due keys. */
-  private static final int STALLED_REPEAT_COUNT = 1;
+  /** While further keys are due, the timeout of the offers doubles only this many times. */
+  private static final int MAX_DUE_BACKOFF_COUNT = 1;
 
   private static final long RETRY_NANOS = SECONDS.toNanos(5);
   private static final Backoff OFFER_TIMEOUT_NANOS =
@@ -58,6 +59,12 @@ final class DueKeyRecovery {
 
   /** The keys that a scan has selected, and that no other log is known to list. */
   private final Map<String, KeyListing> listingsByKey = new LinkedHashMap<>();
+
+  /**
+   * The keys whose offers the previous scan has repeated. If still unacknowledged, they yield to
+   * other due keys, even while some of those are taken over.
+   */
+  private Set<String> repeatedKeys = Set.of();
 
   /** The next scan selects the keys after this one in {@link #DUE_ORDER}. */
   private @Nullable KeyListing lastSelected;
@@ -111,7 +118,7 @@ final class DueKeyRecovery {
     boolean hasDueKeys = hasDueKeys(nowMillis);
     int repeatCount =
         hasDueKeys
-            ? Math.min(scanCountWithoutProgress, STALLED_REPEAT_COUNT)
+            ? Math.min(scanCountWithoutProgress, MAX_DUE_BACKOFF_COUNT)
             : scanCountWithoutProgress;
     return (hasDueKeys && getKeyBytes() <= maxKeyBytes / 2)
         ? getScanWaitNanos() >= 0
@@ -125,12 +132,10 @@ final class DueKeyRecovery {
 
   /** Repeats the unacknowledged offers, and adds further ones up to {@code maxKeyBytes}. */
   void startScan(long maxKeyBytes, long nowMillis) {
-    if (scanCountWithoutProgress >= STALLED_REPEAT_COUNT
-        && hasDueKeys(nowMillis)
-        && getKeyBytes() > maxKeyBytes / 2) {
-      listingsByKey.clear();
-      hasDroppedKeys = true;
+    if (hasDueKeys(nowMillis) && getKeyBytes() > maxKeyBytes / 2) {
+      hasDroppedKeys |= listingsByKey.keySet().removeAll(repeatedKeys);
     }
+    repeatedKeys = Set.copyOf(listingsByKey.keySet());
     scanCountWithoutProgress = listingsByKey.isEmpty() ? 0 : scanCountWithoutProgress + 1;
     scan = new Scan(maxKeyBytes, nowMillis + URGENT_WITHIN_MILLIS);
     scan.start();
@@ -140,6 +145,7 @@ final class DueKeyRecovery {
   void runTick() {
     if (!placement.getView().equals(previousView)) {
       previousView = placement.getView();
+      repeatedKeys = Set.of();
       scanCountWithoutProgress = 0;
     }
     if (scan != null

@@ -226,8 +226,10 @@ class SurvivorMemoryTest {
             .collect(Collectors.toMap(name -> name, bucket.objects::remove));
 
     bucket.startReplica("survivor", 6 << 20, application);
-    bucket.world.runFor(Duration.ofSeconds(60));
+    bucket.world.runFor(Duration.ofSeconds(35));
     assertThat(firedTimerCount).as("timers of the healthy keys").isEqualTo(healthyKeyCount);
+    bucket.world.runFor(Duration.ofSeconds(25));
+    assertThat(firedTimerCount).isEqualTo(healthyKeyCount);
 
     bucket.objects.putAll(removedHeads);
     bucket.world.runFor(Duration.ofSeconds(70));
