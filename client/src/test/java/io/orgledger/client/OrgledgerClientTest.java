@@ -87,6 +87,27 @@ class OrgledgerClientTest {
   }
 
   @Test
+  void backsOffAtTheOwnerAfterRefusalsForOverload() throws Exception {
+    OrgledgerClient client = startCluster(3);
+    client.submit(createWrite("org"), LONG_TIMEOUT).get();
+    List<Long> refusingLogIds = new CopyOnWriteArrayList<>();
+    for (ScriptedReplica replica : replicas) {
+      replica.handler =
+          (request, callback) -> {
+            refusingLogIds.add(replica.member.logId());
+            callback.accept(
+                Messages.createError(
+                    Response.Status.STATUS_UNAVAILABLE, ErrorCodes.OVERLOADED, "queue is full"));
+          };
+    }
+
+    var result = client.submit(createWrite("org"), Duration.ofSeconds(2)).get();
+
+    assertThat(result.errorCode()).isEqualTo(ErrorCodes.OVERLOADED);
+    assertThat(refusingLogIds).hasSizeBetween(2, 5).containsOnly(findOwnerId("org"));
+  }
+
+  @Test
   void completesAFutureWhileADependentActionOfItsBatchWaitsForIt() throws Exception {
     OrgledgerClient client = startCluster(1);
     ScriptedReplica replica = replicas.get(0);

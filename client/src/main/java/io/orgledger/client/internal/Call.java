@@ -33,6 +33,15 @@ public final class Call {
 
   long firstAttemptNanos;
   int failureCount;
+
+  /** Whether the latest failure was a refusal for overload, and the number of such refusals. */
+  boolean isOverloaded;
+
+  int overloadCount;
+
+  /** The earliest time of the next attempt of a slow call. */
+  long retryNanos;
+
   boolean hinted;
   boolean completed;
 

@@ -33,6 +33,13 @@ final class Router {
   /** A call that is older than this is retried together with others, in one frame per replica. */
   private static final long SLOW_CALL_NANOS = MILLISECONDS.toNanos(1000);
 
+  /**
+   * For a call that is refused as overloaded. With {@link #RETRY_NANOS}, the refusals of a backlog
+   * would take all the CPU that could drain it (journal/decisions/ownership/fleet-restart.md).
+   */
+  private static final Backoff OVERLOAD_RETRY_NANOS =
+      new Backoff(RETRY_NANOS.max(), MILLISECONDS.toNanos(2000));
+
   /** Without any frame for this long, all known members may be gone. A ping is answered earlier. */
   private static final int SEED_TICK_COUNT = 6;
 
@@ -130,6 +137,7 @@ final class Router {
       if (isSlow(call) || response.getErrorCode().equals(ErrorCodes.CUT_OFF)) {
         isSeedViewNeeded = true;
       }
+      call.isOverloaded = response.getErrorCode().equals(ErrorCodes.OVERLOADED);
       scheduleRetry(call);
     }
   }
@@ -140,22 +148,39 @@ final class Router {
 
   private void scheduleRetry(Call call) {
     int retryCount = call.failureCount++;
-    if (!isSlow(call)) {
+    if (!isSlow(call) && !call.isOverloaded) {
       loop.schedule(
           RETRY_NANOS.sampleDelay(retryCount, loop.getRandom()),
           () -> dispatchCalls(List.of(call)));
       return;
     }
+    call.retryNanos = loop.getNanos();
+    if (call.isOverloaded) {
+      call.retryNanos += OVERLOAD_RETRY_NANOS.sampleDelay(call.overloadCount++, loop.getRandom());
+    }
+    addSlowCall(call);
+  }
+
+  private void addSlowCall(Call call) {
     if (slowCalls.isEmpty()) {
-      loop.schedule(
-          RETRY_NANOS.max(),
-          () -> {
-            List<Call> dueCalls = slowCalls;
-            slowCalls = new ArrayList<>();
-            dispatchCalls(dueCalls);
-          });
+      loop.schedule(RETRY_NANOS.max(), this::retrySlowCalls);
     }
     slowCalls.add(call);
+  }
+
+  private void retrySlowCalls() {
+    List<Call> waitingCalls = slowCalls;
+    slowCalls = new ArrayList<>();
+    List<Call> dueCalls = new ArrayList<>();
+    long nowNanos = loop.getNanos();
+    for (Call call : waitingCalls) {
+      if (call.completed || nowNanos - call.retryNanos >= 0) {
+        dueCalls.add(call);
+      } else {
+        addSlowCall(call);
+      }
+    }
+    dispatchCalls(dueCalls);
   }
 
   long allocateAttemptId() {
@@ -314,7 +339,8 @@ final class Router {
     }
     ReplicaLink link = linksByAddress.get(owner.address());
     // Every second failure bypasses the owner too, since it may be the one that is cut off.
-    boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1;
+    // Another replica could only forward the call to an overloaded owner.
+    boolean useOwner = call.failureCount == 0 || call.failureCount % 2 == 1 || call.isOverloaded;
     if (useOwner && (link == null || !link.isSilent())) {
       return getRoutingView().findTarget(call.keyHash);
     }
