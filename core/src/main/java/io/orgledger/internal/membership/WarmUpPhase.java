@@ -81,16 +81,17 @@ final class WarmUpPhase {
 
   /**
    * Too few members take keys to serve the fleet's requests. Joiners count among those, or a quick
-   * deploy would end their joins early and give each its whole load without its keys.
+   * deploy would end their joins early and give each its whole load without its keys. The sealed
+   * logs show the size of a fleet that has restarted. Without them its later half would be
+   * standbys, while the earlier half takes over all keys and then has to hand half of them off.
    */
   private boolean isColdStart() {
-    int balance = 0;
-    for (Member member : table.getRing().values()) {
-      balance += member.state() == Member.State.STANDBY ? 1 : 0;
-      balance -=
-          member.state() == Member.State.JOINING || member.state() == Member.State.JOINED ? 1 : 0;
-    }
-    return balance >= 0;
+    return Math.max(countMembers(Member.State.STANDBY), countMembers(Member.State.SEALED))
+        >= countMembers(Member.State.JOINING) + countMembers(Member.State.JOINED);
+  }
+
+  private long countMembers(Member.State state) {
+    return table.getMembers().stream().filter(member -> member.state() == state).count();
   }
 
   /**

@@ -238,6 +238,9 @@ final class Takeover {
   /** Has only the id of the request that a hint was sent for. */
   private @Nullable Request hintedRequest;
 
+  /** Whether the view placed the key on this log when a call last started the takeover. */
+  private boolean wasTarget;
+
   private long holderLogId;
   private int holderRefusalCount;
   private long activityNanos;
@@ -303,13 +306,26 @@ final class Takeover {
       acquisition.onCallAdded();
     } else if (!isRunning()) {
       activityNanos = scheduler.getNanos();
+      wasTarget = placement.isTarget(key);
       waitForPermit();
     }
   }
 
   private void waitForPermit() {
     transitionTo(State.QUEUED);
-    transfers.submitForRequest(activityNanos, createStartTask(this::isAwaited));
+    transfers.submitForRequest(
+        activityNanos, createStartTask(() -> isAwaited() && !hasLostPlacement()));
+  }
+
+  /**
+   * Returns whether the view has placed the key elsewhere while its calls waited. The new target
+   * gets the key's offers, and a round here would only be handed off.
+   */
+  private boolean hasLostPlacement() {
+    return wasTarget
+        && unresolvedRound == 0
+        && !placement.isTarget(key)
+        && !offers.hasOffer(Offer::getPlanned);
   }
 
   private boolean isAwaited() {
@@ -635,7 +651,7 @@ final class Takeover {
     scheduleInStep(
         OFFER_POLL_NANOS,
         () -> {
-          if (mayReadLog(logId, hasOffer)) {
+          if (mayReadLog(logId, hasOffer) || hasLostPlacement()) {
             waitForPermit();
           } else {
             awaitOffer(logId, hasOffer);

@@ -7,6 +7,8 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Member.State;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +36,43 @@ class StandbyScenarioTest {
     assertThat(replicas).filteredOn(isJoined).hasSizeGreaterThanOrEqualTo(15);
     scenario.world.runFor(Duration.ofSeconds(5));
     assertThat(replicas).allMatch(isJoined);
+  }
+
+  @Test
+  void skipsStandbyOfEveryReplicaOfRestartedFleet() {
+    List<SimulatedReplica> crashed = startFleet(6);
+    writeKeys(crashed.get(0), IntStream.range(0, 3000).mapToObj(index -> "key-" + index).toList());
+    crashed.forEach(replica -> replica.getProcess().crash());
+
+    for (int index = 0; index < crashed.size(); index++) {
+      SimulatedReplica replica = scenario.cluster.startReplica("new-" + index, "new-" + index);
+      replica.getProcess().setExternalCpuLoad(0.9);
+      scenario.waitUntil(replica::isReady);
+      scenario.world.runFor(Duration.ofMillis(200));
+
+      assertThat(getState(replica, replica)).as(replica.getName()).isEqualTo(State.JOINED);
+    }
+  }
+
+  @Test
+  void routesQueuedRequestsToReplicaThatHasJoinedMeanwhile() {
+    SimulatedReplica first = scenario.startReplica("a");
+    scenario.store.addRule(
+        request -> request.clientAddress().equals("a") && request.isGet(ObjectNames.HEAD_PREFIX),
+        StoreFault.DELAY,
+        Duration.ofMillis(900));
+    List<Call> calls =
+        Scenario.findKeys("b", "a")
+            .limit(1000)
+            .map(key -> scenario.cluster.submitWrite(first, scenario.createWrite(key), TIMEOUT))
+            .toList();
+
+    SimulatedReplica second = scenario.startReplica("b");
+    calls.forEach(scenario::waitForResponse);
+    scenario.world.waitUntil(() -> second.getHeldKeyCount() == calls.size(), Duration.ofMinutes(1));
+
+    assertThat(calls).allMatch(Call::isAcknowledged);
+    assertThat(first.getMetric("releases_total")).as("keys that had a permit").isLessThan(400);
   }
 
   @Test
