@@ -100,6 +100,11 @@ public final class ReplicaNode implements ReplicaProtocol {
     }
 
     @Override
+    public boolean isSuspected(long logId) {
+      return membership.isSuspected(logId);
+    }
+
+    @Override
     public void sendMessage(long logId, StreamMessage.Builder message) {
       membership.send(logId, OwnershipMessage.newBuilder().setStream(message).build());
     }

@@ -13,6 +13,7 @@ import io.orgledger.internal.peer.Overlay;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,7 +35,14 @@ final class FailureDetector implements RootWatch.Policy {
   private static final long REFUSAL_WAIT_NANOS = MILLISECONDS.toNanos(70);
 
   /**
-   * A read this long before the end of that wait finds the last put, and rarely delays the seal.
+   * Each further monitor of a refusing member waits this much longer. That covers a fence with
+   * tombstones, whose 100 reads all monitors would otherwise repeat.
+   */
+  private static final long REFUSAL_RANK_TICKS = 3;
+
+  /**
+   * A read this long before the end of the first wait finds the last put, and rarely delays the
+   * seal.
    */
   private static final long LAST_READ_LEAD_NANOS = MILLISECONDS.toNanos(30);
 
@@ -62,6 +70,7 @@ final class FailureDetector implements RootWatch.Policy {
   private final Overlay overlay;
   private final PeerLinks links;
   private final RootHeartbeat heartbeat;
+  private final MonitorRanks ranks;
   private final Map<Long, RootWatch> watches = new LinkedHashMap<>();
 
   /** For each refused neighbor whose short wait is over, the ack count at the refusal. */
@@ -91,6 +100,7 @@ final class FailureDetector implements RootWatch.Policy {
     this.sealer = sealer;
     this.challenge = challenge;
     this.heartbeat = heartbeat;
+    ranks = new MonitorRanks(localMember, overlay, links);
     nonMonitorDelayTicks =
         scheduler.getRandom().nextLong(NON_MONITOR_DELAY_TICKS, 2 * NON_MONITOR_DELAY_TICKS);
   }
@@ -153,16 +163,10 @@ final class FailureDetector implements RootWatch.Policy {
   }
 
   void onTick() {
-    for (Member neighbor : overlay.getNeighbors()) {
-      // A member in a run of dead ones refuses before it becomes a neighbor.
-      RootWatch watch = watches.get(neighbor.logId());
-      if (links.getLink(neighbor).refused && (watch == null || !watch.hasRefusalWait)) {
-        onRefused(neighbor.logId());
-      }
-    }
     Set<Link> suspects = new LinkedHashSet<>();
     monitorRingSide(suspects, /* ascending= */ true);
     monitorRingSide(suspects, /* ascending= */ false);
+    suspects.addAll(watchRefusingMembers());
     for (Member peer : overlay.getPeers()) {
       Link link = links.getLink(peer);
       links.monitor(link, FINGER_PING_INTERVAL_TICKS, /* isNeighbor= */ false);
@@ -180,31 +184,67 @@ final class FailureDetector implements RootWatch.Policy {
     updateWatches(suspects);
   }
 
-  /** Starts the short wait for a ring neighbor whose process seems to be gone. */
+  /** Notes that the process of {@code logId} seems to be gone, which can also lower other ranks. */
   void onRefused(long logId) {
     refusalAckCounts.remove(logId);
-    int rank = findNeighborRank(logId);
-    if (rank < 0) {
+    RootWatch watch = watches.get(logId);
+    if (watch != null) {
+      watch.refusalTick = NEVER;
+    }
+    watchRefusingMembers().forEach(link -> startWatch(link).sealIfDue());
+  }
+
+  /** Returns the monitored members that refuse connections, each with its short wait started. */
+  private List<Link> watchRefusingMembers() {
+    List<Link> refusingLinks = new ArrayList<>();
+    for (Link link : ranks.computeRanks().keySet()) {
+      // The first ping to a member behind a dead one shows whether that run continues.
+      links.monitor(
+          link,
+          PING_INTERVAL_TICKS,
+          overlay.getNeighbors().stream().anyMatch(member -> member.logId() == link.logId));
+      if (link.refused) {
+        refusingLinks.add(link);
+        startRefusalWait(startWatch(link));
+      }
+    }
+    return refusingLinks;
+  }
+
+  private void startRefusalWait(RootWatch watch) {
+    if (watch.refusalTick != NEVER) {
       return;
     }
-    Link link = links.getLink(overlay.getNeighbors().get(rank));
-    RootWatch watch = startWatch(link);
-    watch.hasRefusalWait = true;
+    watch.refusalTick = clock.getTick();
     watch.readRoot();
-    links.searchRelays(link);
+    links.searchRelays(watch.link);
     long ackCount = links.getAckCount();
-    overlay
-        .getPeers()
-        .forEach(peer -> links.pingOnce(links.getLink(peer), /* reportsPartition= */ false));
-    long waitNanos = (rank + 1) * REFUSAL_WAIT_NANOS;
-    scheduleWhileRefused(watch, waitNanos - LAST_READ_LEAD_NANOS, watch::readRoot);
+    pingMembers(overlay.getPeers());
     scheduleWhileRefused(
         watch,
-        waitNanos,
+        REFUSAL_WAIT_NANOS - LAST_READ_LEAD_NANOS,
         () -> {
-          refusalAckCounts.put(logId, ackCount);
+          watch.readRoot();
+          if (!reachesHalfOf(overlay.getPeers(), ackCount)) {
+            pingMembers(listSample());
+          }
+        });
+    scheduleWhileRefused(
+        watch,
+        REFUSAL_WAIT_NANOS,
+        () -> {
+          refusalAckCounts.put(watch.link.logId, ackCount);
           watch.sealIfDue();
         });
+  }
+
+  /** After the loss of a third of a fleet, one monitor in six has lost half of its eight peers. */
+  private List<Member> listSample() {
+    return overlay.listSuccessors(ReachabilityCounter.SAMPLE_SIZE);
+  }
+
+  private void pingMembers(List<Member> members) {
+    members.forEach(member -> links.pingOnce(links.getLink(member), /* reportsPartition= */ false));
   }
 
   private void scheduleWhileRefused(RootWatch watch, long delayNanos, Runnable task) {
@@ -321,7 +361,9 @@ final class FailureDetector implements RootWatch.Policy {
         && refusalAckCount != null
         && !watch.hasAdvancedTwice()
         && isRefusalConclusive(link)
-        && reachesHalfOfPeers(refusalAckCount)) {
+        && clock.getTicksSince(watch.refusalTick) >= REFUSAL_RANK_TICKS * ranks.findRank(link)
+        && (reachesHalfOf(overlay.getPeers(), refusalAckCount)
+            || reachesHalfOf(listSample(), refusalAckCount))) {
       return LogSealer.Reason.REFUSED;
     }
     return isSilent(link) && getRemainingTicks(watch) <= 0 ? LogSealer.Reason.SUSPECTED : null;
@@ -330,7 +372,7 @@ final class FailureDetector implements RootWatch.Policy {
   @Override
   public boolean expectsSeal(RootWatch watch) {
     Link link = watch.link;
-    return findNeighborRank(link.logId) == 0
+    return ranks.findRank(link) == 0
         && ((link.refused && !watch.hasAdvancedTwice() && isRefusalConclusive(link))
             || (isSilent(link) && getRemainingTicks(watch) <= FENCE_LEAD_TICKS));
   }
@@ -339,11 +381,8 @@ final class FailureDetector implements RootWatch.Policy {
   private long getRemainingTicks(RootWatch watch) {
     Link link = watch.link;
     // Monitors act one after another, so that one put usually suffices.
-    int rank = findNeighborRank(link.logId);
     long stalledTicks =
-        watch.getStalledTicks()
-            - link.sealWaitExtensionTicks
-            - (rank < 0 ? 2 * Overlay.NEIGHBORS_PER_SIDE : rank);
+        watch.getStalledTicks() - link.sealWaitExtensionTicks - ranks.findRank(link);
     long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
     return waitTicks - stalledTicks;
   }
@@ -358,21 +397,11 @@ final class FailureDetector implements RootWatch.Policy {
   }
 
   /** A replica behind a rejecting firewall sees every peer refuse, and must not seal them all. */
-  private boolean reachesHalfOfPeers(long sinceAckCount) {
+  private boolean reachesHalfOf(List<Member> members, long sinceAckCount) {
     int reachedCount = 1;
-    for (Member peer : overlay.getPeers()) {
-      reachedCount += links.getLink(peer).lastAckNumber > sinceAckCount ? 1 : 0;
+    for (Member member : members) {
+      reachedCount += links.getLink(member).lastAckNumber > sinceAckCount ? 1 : 0;
     }
-    return 2 * reachedCount >= overlay.getPeers().size() + 1;
-  }
-
-  private int findNeighborRank(long logId) {
-    List<Member> neighbors = overlay.getNeighbors();
-    for (int rank = 0; rank < neighbors.size(); rank++) {
-      if (neighbors.get(rank).logId() == logId) {
-        return rank;
-      }
-    }
-    return -1;
+    return 2 * reachedCount >= members.size() + 1;
   }
 }

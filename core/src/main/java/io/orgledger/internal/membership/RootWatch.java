@@ -31,8 +31,8 @@ final class RootWatch {
   /** The suspect was pinging this replica as its neighbor, so it commits without a challenge. */
   final boolean isMutual;
 
-  /** The short wait that follows a refused connection has started. */
-  boolean hasRefusalWait;
+  /** The start of the short wait that follows a refused connection, or {@code NEVER}. */
+  long refusalTick = NEVER;
 
   private final TickClock clock;
   private final LogSealer sealer;

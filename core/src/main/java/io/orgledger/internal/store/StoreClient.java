@@ -120,6 +120,11 @@ public final class StoreClient {
         store, scheduler, () -> isActive.getAsBoolean() && isNeeded.getAsBoolean());
   }
 
+  /** Returns a client of the same store, whose operations can outlast those of this one. */
+  public StoreClient createClient(BooleanSupplier isNeeded) {
+    return new StoreClient(store, scheduler, isNeeded);
+  }
+
   /** Returns that of the {@link StoreScheduler}; without a scheduler it shows no failures. */
   public StoreHealth getHealth() {
     return shared.getHealth();

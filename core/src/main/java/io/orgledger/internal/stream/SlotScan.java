@@ -42,6 +42,7 @@ public final class SlotScan {
 
   private final StoreClient store;
   private final boolean requiresListing;
+  private final SharedSlotRequests requests;
   private final AttachmentId attachment;
   private final Root root;
   private final Set<Long> segmentSlots = new HashSet<>();
@@ -62,8 +63,9 @@ public final class SlotScan {
    * the segments behind a whole window that was deleted from outside. That only delays a takeover,
    * which uses an open log once it has found the release of its round.
    */
-  SlotScan(StoreClient store, Root root, boolean requiresListing) {
+  SlotScan(StoreClient store, Root root, boolean requiresListing, SharedSlotRequests requests) {
     this.store = store;
+    this.requests = requests;
     this.requiresListing = requiresListing;
     attachment = root.getAttachment();
     this.root = root;
@@ -192,7 +194,7 @@ public final class SlotScan {
                 if (listedSlots.contains(slot)) {
                   getSlot(slot, onFound);
                 } else {
-                  putTombstone(slot, onFound).sendAttempt();
+                  putTombstone(slot, /* isDoubled= */ true, onFound);
                 }
               },
               callback,
@@ -211,7 +213,7 @@ public final class SlotScan {
     } else {
       requestSlots(
           LongStream.range(firstSlot, endSlot),
-          this::putTombstone,
+          (slot, onFound) -> putTombstone(slot, /* isDoubled= */ false, onFound),
           callback,
           () -> fillSlots(endSlot, callback));
     }
@@ -276,24 +278,40 @@ public final class SlotScan {
   }
 
   private void getSlot(long slot, Consumer<@Nullable Found> callback) {
-    store.get(
-        GetRequest.of(getSlotName(slot)),
-        result -> callback.accept(result instanceof Found found ? found : null));
+    String name = getSlotName(slot);
+    requests.requestSlot(
+        name,
+        store,
+        (client, onFound) ->
+            client.get(
+                GetRequest.of(name),
+                result -> onFound.accept(result instanceof Found found ? found : null)),
+        callback);
   }
 
-  private StoreClient.PendingSwap putTombstone(long slot, Consumer<@Nullable Found> callback) {
+  private void putTombstone(long slot, boolean isDoubled, Consumer<@Nullable Found> callback) {
     String name = getSlotName(slot);
     ByteString body = StreamFormat.encodeTombstone(name);
-    return store.compareAndSwap(
+    requests.requestSlot(
         name,
-        body,
-        null,
-        TOMBSTONE_HEDGE_NANOS,
-        result ->
-            callback.accept(
-                result instanceof StoreClient.Swapped swapped
-                    ? new Found(body, swapped.etag())
-                    : requireNonNull(((StoreClient.Superseded) result).current())));
+        store,
+        (client, onFound) -> {
+          StoreClient.PendingSwap swap =
+              client.compareAndSwap(
+                  name,
+                  body,
+                  null,
+                  TOMBSTONE_HEDGE_NANOS,
+                  result ->
+                      onFound.accept(
+                          result instanceof StoreClient.Swapped swapped
+                              ? new Found(body, swapped.etag())
+                              : requireNonNull(((StoreClient.Superseded) result).current())));
+          if (isDoubled) {
+            swap.sendAttempt();
+          }
+        },
+        callback);
   }
 
   private void recordSlot(long slotNumber, ByteString body) {

@@ -89,7 +89,8 @@ public final class SlotStore {
    * Returns a scan whose {@link SlotScan#readSlots} finds the batches after {@code root} (rule 17).
    */
   SlotScan createScan(Root root, boolean requiresListing) {
-    return new SlotScan(store, root, requiresListing);
+    return new SlotScan(
+        store, root, requiresListing, new SharedSlotRequests(/* retainsContents= */ false));
   }
 
   /**
@@ -103,7 +104,12 @@ public final class SlotStore {
 
   /** If {@code isUrgent}, saves round trips with more puts. */
   public void fenceSlots(Root root, boolean isUrgent, SlotScan.Callback callback) {
-    SlotScan scan = createScan(root, /* requiresListing= */ true);
+    fenceSlots(root, isUrgent, new SharedSlotRequests(/* retainsContents= */ false), callback);
+  }
+
+  void fenceSlots(
+      Root root, boolean isUrgent, SharedSlotRequests requests, SlotScan.Callback callback) {
+    SlotScan scan = new SlotScan(store, root, /* requiresListing= */ true, requests);
     if (isUrgent) {
       scan.fenceUrgently(callback);
     } else {

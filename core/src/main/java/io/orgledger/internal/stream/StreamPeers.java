@@ -7,6 +7,9 @@ import io.orgledger.internal.proto.StreamMessage;
 public interface StreamPeers {
   View getView();
 
+  /** Returns whether the process of {@code logId} refuses connections, or answers no ping. */
+  boolean isSuspected(long logId);
+
   /** Delivers {@code message} at most once to the process that writes or wrote {@code logId}. */
   void sendMessage(long logId, StreamMessage.Builder message);
 }

@@ -24,6 +24,11 @@ public final class StreamService {
   /** Tombstones evict a whole group, so a live writer gets this long to answer a close. */
   private static final long CLOSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
+  private static final long CLOSE_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Fences that start within this time of a first one share their slot requests. */
+  private static final long SHARING_PERIOD_NANOS = MILLISECONDS.toNanos(1000);
+
   private final Scheduler scheduler;
   private final StoreScheduler stores;
   private final StreamPeers peers;
@@ -35,6 +40,7 @@ public final class StreamService {
   /** The sender of the latest log, which a self-seal needs after the end of that log. */
   private @Nullable StreamSender sender;
 
+  private @Nullable SharedSlotRequests slotRequests;
   private long latestLogId;
 
   private record PendingClose(
@@ -105,14 +111,40 @@ public final class StreamService {
         StreamMessage.newBuilder()
             .setAttachment(root.getAttachment())
             .setCloseRequest(CloseRequest.newBuilder().setExpectsReply(true)));
-    // A stream whose own log is sealed, or is being sealed here, has no group left to protect.
-    boolean isWriterLive = writerLogId != root.getLogId() && peers.getView().isLive(writerLogId);
+    awaitClose(
+        close,
+        root,
+        scheduler.getNanos() + CLOSE_TIMEOUT_NANOS,
+        () -> fenceSlots(root, store, isUrgent, callback));
+  }
+
+  private void fenceSlots(
+      Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
+    metrics.getCounter("stream_tombstone_fences_total").increment();
+    if (slotRequests == null) {
+      slotRequests = new SharedSlotRequests(/* retainsContents= */ true);
+      scheduler.schedule(SHARING_PERIOD_NANOS, () -> slotRequests = null);
+    }
+    new SlotStore(store).fenceSlots(root, isUrgent, slotRequests, callback);
+  }
+
+  /** Runs {@code onUnanswered} at the deadline, or once the writer seems to have failed too. */
+  private void awaitClose(
+      PendingClose close, Root root, long deadlineNanos, Runnable onUnanswered) {
+    long writerLogId = root.getAttachment().getWriterLogId();
+    // The stream of a failed writer has no group left to protect.
+    boolean expectsReply =
+        scheduler.getNanos() - deadlineNanos < 0
+            && writerLogId != root.getLogId()
+            && peers.getView().isLive(writerLogId)
+            && !peers.isSuspected(writerLogId);
     scheduler.schedule(
-        isWriterLive ? CLOSE_TIMEOUT_NANOS : 0,
+        expectsReply ? CLOSE_POLL_NANOS : 0,
         () -> {
-          if (pendingCloses.remove(close) && store.isActive()) {
-            metrics.getCounter("stream_tombstone_fences_total").increment();
-            new SlotStore(store).fenceSlots(root, isUrgent, callback);
+          if (expectsReply && pendingCloses.contains(close)) {
+            awaitClose(close, root, deadlineNanos, onUnanswered);
+          } else if (pendingCloses.remove(close) && close.store().isActive()) {
+            onUnanswered.run();
           }
         });
   }

@@ -31,6 +31,11 @@ class StreamWriterTest {
     }
 
     @Override
+    public boolean isSuspected(long logId) {
+      return false;
+    }
+
+    @Override
     public void sendMessage(long logId, StreamMessage.Builder message) {}
   }
 
