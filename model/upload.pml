@@ -2,6 +2,7 @@
  * Safety model of rules 20 and 21: once a collector has finished, no put stores content. One writer uploads one run or page,
  * or fills one slot. The collector seals its log, lists the objects, and removes them; the writer may also remove what it has
  * stored. Each put that has been sent may land at any later time, and the writer may miss any response.
+ * A page of request ids without results is not content, since an erasure keeps it. It is put without a placeholder.
  * An import has no log: for it, `sealed` stands for the head put that starts the round of its pages, which precedes an erasure.
  *
  * Each MUTANT_* macro removes one rule, and must fail.
@@ -10,6 +11,7 @@
 
 /* The ETags. Those of placeholders are 1 to ATTEMPT_COUNT. */
 #define ABSENT 0
+#define IDS_WITHOUT_RESULTS 253
 #define CONTENT 254
 #define TOMBSTONE 255
 
@@ -52,6 +54,16 @@ proctype uploader() {
   atomic { object == CONTENT -> object = ABSENT; object_removed = true }
 }
 
+proctype id_page_uploader() {
+  byte page = IDS_WITHOUT_RESULTS;
+#ifdef MUTANT_RESULTS_WITHOUT_PLACEHOLDER
+  page = CONTENT;
+#endif
+  run put_object(ABSENT, page);
+  run put_object(ABSENT, page);
+  atomic { object == page -> object = ABSENT; object_removed = true }
+}
+
 proctype stream_writer() {
 #ifndef MUTANT_SLOT_NOT_RESERVED
   reservation = true;
@@ -72,7 +84,7 @@ proctype stream_writer() {
 }
 
 active proctype writer() {
-  if :: run uploader() :: run stream_writer() fi
+  if :: run uploader() :: run id_page_uploader() :: run stream_writer() fi
 }
 
 active proctype collector() {

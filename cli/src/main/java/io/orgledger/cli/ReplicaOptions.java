@@ -116,7 +116,8 @@ final class ReplicaOptions {
   @Option(
       names = "--checkpoint-period",
       paramLabel = "SECONDS",
-      description = "The mean time between a key's checkpoints. Default: 1800.")
+      description =
+          "The mean time between the checkpoints of a key with few writes. Default: 21600.")
   @Nullable Long checkpointPeriodSeconds;
 
   @Option(

@@ -277,7 +277,8 @@ public final class ReplicaBuilder {
 
   /**
    * Sets the mean time after which a key's logged writes are folded into its head. A shorter period
-   * gives a smaller log and costs more store requests. Default: 30 minutes.
+   * gives a smaller log and costs more store requests. A key with over 16 KB of writes that are not
+   * in pages waits at most 30 minutes. Default: 6 hours.
    */
   public ReplicaBuilder setCheckpointPeriod(Duration checkpointPeriod) {
     ownershipSettings =

@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -64,6 +65,12 @@ final class Checkpointer {
 
   /** A state cannot be unloaded before a checkpoint has published its merges. */
   private static final long MERGE_CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(30);
+
+  /**
+   * Each key's buffer is examined once in this interval, which bounds the checkpoints of a hot key.
+   * See journal/decisions/store/cost.md.
+   */
+  private static final long BUFFER_CHECK_INTERVAL_NANOS = MINUTES.toNanos(30);
 
   /** Lets the ordinary checkpoints of a key that is written daily drop its expired ids. */
   private static final long ID_EXPIRY_SLACK_MILLIS = Duration.ofHours(25).toMillis();
@@ -177,7 +184,9 @@ final class Checkpointer {
   /** Schedules the checkpoint that drops the next expired ids, should the key get no write. */
   void scheduleIdExpiry(HeldKey held, KeyState state) {
     OptionalLong delayMillis = state.findIdExpiryDelayMillis();
-    long spreadNanos = Math.floorMod(held.keyHash, settings.checkpointPeriodNanos());
+    long spreadNanos =
+        Math.floorMod(
+            held.keyHash, Math.min(BUFFER_CHECK_INTERVAL_NANOS, settings.checkpointPeriodNanos()));
     held.idExpiryDueMillis =
         delayMillis.isEmpty()
             ? Long.MAX_VALUE
@@ -230,8 +239,8 @@ final class Checkpointer {
     long pauseNanos =
         evictor.needsScan() ? URGENT_SCAN_PAUSE_NANOS_PER_KEY : settings.scanPauseNanosPerKey();
     if (nowNanos - lastScanNanos >= pauseNanos * keyCount) {
-      lastScanNanos = nowNanos;
       scanKeys(nowNanos).forEach(limiter::submitTask);
+      lastScanNanos = nowNanos;
       evictor.unloadExcess(nowNanos);
     } else if (backlog.getLogBytes() > settings.maxLogBytes()
         && !limiter.hasWaitingTasks()
@@ -281,19 +290,30 @@ final class Checkpointer {
         key -> -key.logBytes);
   }
 
-  /** Returns the keys that need a checkpoint: for their age, their ids, or the log's size. */
+  /** Returns the keys that need a checkpoint: for their age, ids or buffer, or the log's size. */
   private Set<HeldKey> scanKeys(long nowNanos) {
     Set<HeldKey> dueKeys = new LinkedHashSet<>();
     long nowMillis = clock.getExpiryMillis();
     for (HeldKey held : keys) {
       if (nowMillis >= held.idExpiryDueMillis
-          || (held.checkpointDueNanos != null && nowNanos - held.checkpointDueNanos >= 0)) {
+          || (held.checkpointDueNanos != null
+              && (nowNanos - held.checkpointDueNanos >= 0 || hasDueBuffer(held, nowNanos)))) {
         held.checkpointForced |= !held.isCheckpointing();
         dueKeys.add(held);
       }
     }
     dueKeys.addAll(selectLargestKeys(nowNanos));
     return dueKeys;
+  }
+
+  /** The hash spreads the checks of keys that fill their buffers together. */
+  private boolean hasDueBuffer(HeldKey held, long nowNanos) {
+    long nanosSinceCheck = Math.floorMod(nowNanos - held.keyHash, BUFFER_CHECK_INTERVAL_NANOS);
+    if (nanosSinceCheck >= nowNanos - lastScanNanos) {
+      return false;
+    }
+    KeyState state = held.getListing().getState();
+    return state != null && state.isBufferFull();
   }
 
   private void loadAndStartCheckpoint(HeldKey held) {

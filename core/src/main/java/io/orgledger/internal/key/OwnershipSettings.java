@@ -1,12 +1,13 @@
 package io.orgledger.internal.key;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 /**
  * Limits and rates of one replica's keys.
  *
- * @param checkpointPeriodNanos mean age of a key's oldest logged write at its checkpoint
+ * @param checkpointPeriodNanos mean age of a key's oldest logged write at its checkpoint, unless
+ *     its buffer is full before
  * @param checkpointBytes size of one key's logged writes that starts its checkpoint
  * @param maxLogBytes size of all logged writes above which the largest keys are checkpointed
  * @param maxMemoryBytes heap of all keys' states above which the least recently used are unloaded,
@@ -34,7 +35,7 @@ public record OwnershipSettings(
   /** Returns the defaults for a replica that may use {@code heapBytes}. */
   public static OwnershipSettings forHeap(long heapBytes) {
     return new OwnershipSettings(
-        MINUTES.toNanos(30),
+        HOURS.toNanos(6),
         512 << 10,
         Math.min(heapBytes / 8, 128 << 20),
         heapBytes / 3,

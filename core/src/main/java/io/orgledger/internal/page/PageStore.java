@@ -417,11 +417,7 @@ public final class PageStore {
       cache.put(page.address(), page.contents());
     }
     String name = page.address().getObjectName();
-    uploader.uploadObject(
-        name,
-        page.body(),
-        confirmations.apply(page.address().key(), page.address().round()),
-        isAbandoned,
+    Consumer<Boolean> callback =
         isStored -> {
           reservation.release();
           if (isStored) {
@@ -430,11 +426,23 @@ public final class PageStore {
           } else {
             onFailure.accept(new PageFailure("the put of object " + name + " was abandoned", true));
           }
-        });
+        };
+    if (page.isErasable()) {
+      Uploader.LogConfirmation confirmation =
+          confirmations.apply(page.address().key(), page.address().round());
+      uploader.uploadObject(name, page.body(), confirmation, isAbandoned, callback);
+    } else {
+      uploader.uploadNonErasableObject(name, page.body(), isAbandoned, callback);
+    }
   }
 
-  /** The {@code body} of a page object, in which {@code address} decodes to {@code contents}. */
-  public record NewPage(PageAddress address, Page contents, ByteString body) {}
+  /**
+   * The {@code body} of a page object, in which {@code address} decodes to {@code contents}.
+   *
+   * @param isErasable false only for request ids without results, which an erasure keeps unchanged
+   *     (safety rule 20)
+   */
+  public record NewPage(PageAddress address, Page contents, ByteString body, boolean isErasable) {}
 
   public void setConfirmations(BiFunction<String, Long, Uploader.LogConfirmation> confirmations) {
     this.confirmations = confirmations;

@@ -243,7 +243,9 @@ public final class IdRunWriter {
   }
 
   private EncodedPage encodePage(long pageId) {
-    firstResultVersion = Math.min(firstResultVersion, output.findFirstResultVersion());
+    long pageResultVersion = output.findFirstResultVersion();
+    firstResultVersion = Math.min(firstResultVersion, pageResultVersion);
+    boolean hasResults = pageResultVersion != Long.MAX_VALUE;
     IdFilter.Builder filter = IdPageFilter.encode(output);
     ByteString blocks = encodeBlocks(pageId, filter);
     ByteString filterFrame =
@@ -262,7 +264,9 @@ public final class IdRunWriter {
       throw new IllegalStateException("key " + key + ": encoded an invalid filter", e);
     }
     return new EncodedPage(
-        page, new PageStore.NewPage(address, contents, filterFrame.concat(blocks)));
+        page,
+        new PageStore.NewPage(
+            address, contents, filterFrame.concat(blocks), /* isErasable= */ hasResults));
   }
 
   private void writePage(EncodedPage page) {

@@ -95,6 +95,12 @@ public interface KeyState {
     return getLogBytes() + getChangeOverheadBytes() + getUnflushedHeadBytes();
   }
 
+  /**
+   * Returns whether a checkpoint would write pages, or free a head buffer's size of heap. Any other
+   * checkpoint only moves bytes from the log to the head.
+   */
+  boolean isBufferFull();
+
   /** Estimates the heap that this object retains outside the page cache, in constant time. */
   long getMemoryBytes();
 

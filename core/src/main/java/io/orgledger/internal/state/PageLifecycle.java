@@ -73,6 +73,10 @@ final class PageLifecycle {
     mayCollect = false;
   }
 
+  int getHeadBufferBytes() {
+    return settings.headBufferBytes();
+  }
+
   /** Returns the size of the newest values that a checkpoint leaves in the buffer. */
   int getRetainedLimitBytes() {
     return settings.headBufferBytes() / 4;

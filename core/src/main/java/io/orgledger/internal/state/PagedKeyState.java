@@ -346,6 +346,12 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public boolean isBufferFull() {
+    return Math.max(getUnflushedHeadBytes() + getLogBytes(), getChangeOverheadBytes())
+        > lifecycle.getHeadBufferBytes();
+  }
+
+  @Override
   public long getMemoryBytes() {
     return OBJECT_OVERHEAD_BYTES + layoutHeapBytes + entries.getHeapBytes() + ids.getHeapBytes();
   }

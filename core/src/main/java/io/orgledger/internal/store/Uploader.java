@@ -96,6 +96,16 @@ public final class Uploader {
   }
 
   /**
+   * Stores an object that has nothing that an erasure removes, with one put. A delayed attempt can
+   * recreate it after its deletion, as garbage.
+   */
+  public void uploadNonErasableObject(
+      String name, ByteString body, BooleanSupplier isAbandoned, Consumer<Boolean> callback) {
+    new Upload(name, body, LogConfirmation.NONE, isAbandoned, callback, null)
+        .sendPut(() -> body, PutCondition.IF_ABSENT, etag -> callback.accept(true));
+  }
+
+  /**
    * Uploads an object that the caller can do without, or split. If the store refuses its size,
    * {@code onTooLarge} runs in place of a retry. The caller must then delete {@code name}, which
    * holds a placeholder that an earlier attempt may still replace. Neither callback runs if the log

@@ -221,6 +221,10 @@ public final class TreeRewrite {
 
   private void addPage(PageAddress address, Page contents, PageFrame.Builder frame) {
     newPages.add(
-        new PageStore.NewPage(address, contents, PageCodec.encodeFrame(address.pageId(), frame)));
+        new PageStore.NewPage(
+            address,
+            contents,
+            PageCodec.encodeFrame(address.pageId(), frame),
+            /* isErasable= */ true));
   }
 }

@@ -54,6 +54,20 @@ class UploaderTest {
   }
 
   @Test
+  void storesNonErasableObjectWithoutConfirmationAlsoIfEarlierAttemptHasLanded() {
+    String name = "pages/key/1-1";
+    Uploader uploader = new Uploader(store, confirmations::add);
+    confirmations.clear();
+
+    uploader.uploadNonErasableObject(name, BODY, () -> false, outcomes::add);
+    uploader.uploadNonErasableObject(name, BODY, () -> false, outcomes::add);
+
+    assertThat(outcomes).containsExactly(true, true);
+    assertThat(confirmations).isEmpty();
+    assertThat(objects.get(name)).extracting(Found::body).isEqualTo(BODY);
+  }
+
+  @Test
   void confirmsLogAgainUnderNewEtagIfPlaceholderIsDeleted() {
     Found placeholder = objects.pollFirstEntry().getValue();
 

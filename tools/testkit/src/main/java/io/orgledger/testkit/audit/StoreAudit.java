@@ -2,6 +2,7 @@ package io.orgledger.testkit.audit;
 
 import static io.orgledger.testkit.audit.Violation.check;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
@@ -13,6 +14,7 @@ import io.orgledger.internal.proto.Slot;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.Uploader;
@@ -135,6 +137,9 @@ public final class StoreAudit {
         if (previous != null && !previous.body().equals(current.body())) {
           auditOverwrite(name, previous, current);
         }
+        if (previous == null && !deletedNames.contains(name)) {
+          auditCreation(name, current.body());
+        }
         if (deletedNames.contains(name)
             || (name.startsWith(ObjectNames.LOG_PREFIX)
                 && getRoot(parseLogId(name)).getState() == LogState.LOG_STATE_RETIRED)) {
@@ -160,6 +165,16 @@ public final class StoreAudit {
           key);
       getKey(key).hasMarker = true;
     }
+  }
+
+  private static void auditCreation(String name, ByteString body) throws CorruptObjectException {
+    ObjectKind kind = ObjectKind.fromName(name);
+    check(
+        (kind != ObjectKind.PAGE && kind != ObjectKind.RUN)
+            || Uploader.isPlaceholder(body)
+            || (kind == ObjectKind.PAGE && IdPages.isIdPageWithoutResults(body)),
+        "rule 20: %s has erasable content, and no placeholder preceded it",
+        name);
   }
 
   /** Content may replace its placeholder, and a tombstone a segment that may be deleted. */

@@ -3,12 +3,9 @@ package io.orgledger.testkit.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
-import com.google.protobuf.WireFormat;
 import io.orgledger.api.StorePrices;
 import io.orgledger.internal.proto.Head;
-import io.orgledger.internal.proto.PageFrame;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
@@ -17,9 +14,8 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.stream.StreamSettings;
+import io.orgledger.testkit.audit.IdPages;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -120,18 +116,7 @@ public final class StoreBill {
     if (Uploader.isPlaceholder(request.body())) {
       return RequestCause.PAGE_PLACEHOLDERS;
     }
-    return isIdPage(request.body()) ? RequestCause.ID_PAGES : RequestCause.ENTRY_PAGES;
-  }
-
-  /** An id page begins with the frame of its filter, whose first field is the page id. */
-  private static boolean isIdPage(ByteString page) {
-    CodedInputStream input = page.substring(ObjectFormat.HEADER_BYTES).newCodedInput();
-    try {
-      input.skipField(input.readTag());
-      return WireFormat.getTagFieldNumber(input.readTag()) == PageFrame.FILTER_FIELD_NUMBER;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return IdPages.isIdPage(request.body()) ? RequestCause.ID_PAGES : RequestCause.ENTRY_PAGES;
   }
 
   private static <T> T decodeFrame(ObjectFormat format, ByteString frame, Parser<T> parser) {

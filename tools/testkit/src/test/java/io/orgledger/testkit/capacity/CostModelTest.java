@@ -40,4 +40,15 @@ class CostModelTest {
         .containsKeys(RequestCause.CHECKPOINTS, RequestCause.ID_PAGES)
         .doesNotContainKey(RequestCause.FALLBACK_ROOTS);
   }
+
+  @Test
+  void flushesFullBufferOfUsageEventsWithTwoPuts() {
+    Map<RequestCause, Double> costs =
+        createModel(new Workload(16, 80_000, 0, 6_000), 0).measureKeyCosts();
+
+    // A head's buffer has room for about 500 ids.
+    assertThat(costs.get(RequestCause.CHECKPOINTS)).isLessThan(PUT_PRICE / 450);
+    assertThat(costs.get(RequestCause.ID_PAGES)).isBetween(PUT_PRICE / 650, PUT_PRICE / 450);
+    assertThat(costs).doesNotContainKey(RequestCause.PAGE_PLACEHOLDERS);
+  }
 }
