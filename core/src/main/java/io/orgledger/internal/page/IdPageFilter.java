@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.proto.IdFilter;
 import io.orgledger.internal.store.CorruptObjectException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -14,15 +16,28 @@ import java.util.List;
  *
  * <p>The page's key range is divided into as many buckets as it has ids. Bucket sizes are coded in
  * unary (2 bits per id), and each id adds a 16-bit fingerprint, so an absent id matches with
- * probability 1 in 65,536. See journal/decisions/state/request-id-index.md.
+ * probability 1 in 65,536. Each bit that a {@linkplain #truncateFingerprints truncation} removes
+ * doubles that. See journal/decisions/state/request-id-index.md.
  */
 public final class IdPageFilter implements Page {
+  static final int STORED_FINGERPRINT_BITS = Character.SIZE;
+
+  /** The heap of an id besides its fingerprint: two bucket bits, and its share of a sample. */
+  static final double OVERHEAD_BITS_PER_ID = 2.5;
+
   private static final int BUCKETS_PER_SAMPLE = 64;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final long firstKey;
   private final long lastKey;
   private final long bucketWidth;
-  private final char[] fingerprints;
+  private final int idCount;
+  private final int fingerprintBits;
+
+  /** Packed from the lowest bit on, and padded so that each can be read as part of an int. */
+  private final byte[] fingerprints;
+
   private final long[] bucketBits;
 
   /** For every 64th bucket, the index in {@code bucketBits} at which it starts. */
@@ -33,18 +48,58 @@ public final class IdPageFilter implements Page {
   private final int[] blockOffsets;
 
   private IdPageFilter(
-      IdFilter filter, char[] fingerprints, long[] bucketBits, int[] starts, int[] offsets) {
+      IdFilter filter, int idCount, long[] bucketBits, int[] starts, int[] offsets) {
     this.firstKey = filter.getFirstKey();
     this.lastKey = filter.getLastKey();
-    this.bucketWidth = computeBucketWidth(firstKey, lastKey, fingerprints.length);
-    this.fingerprints = fingerprints;
+    this.bucketWidth = computeBucketWidth(firstKey, lastKey, idCount);
+    this.idCount = idCount;
+    this.fingerprintBits = STORED_FINGERPRINT_BITS;
+    this.fingerprints = allocateFingerprints();
+    filter.getFingerprints().substring(0, idCount * Character.BYTES).copyTo(fingerprints, 0);
     this.bucketBits = bucketBits;
     this.blockStarts = starts;
     this.blockOffsets = offsets;
-    this.bucketStarts = new int[(fingerprints.length - 1) / BUCKETS_PER_SAMPLE + 1];
+    this.bucketStarts = new int[(idCount - 1) / BUCKETS_PER_SAMPLE + 1];
     for (int sample = 1; sample < bucketStarts.length; sample++) {
       bucketStarts[sample] = skipBuckets(bucketStarts[sample - 1], BUCKETS_PER_SAMPLE);
     }
+  }
+
+  private IdPageFilter(IdPageFilter source, int fingerprintBits) {
+    this.firstKey = source.firstKey;
+    this.lastKey = source.lastKey;
+    this.bucketWidth = source.bucketWidth;
+    this.idCount = source.idCount;
+    this.bucketBits = source.bucketBits;
+    this.bucketStarts = source.bucketStarts;
+    this.blockStarts = source.blockStarts;
+    this.blockOffsets = source.blockOffsets;
+    this.fingerprintBits = fingerprintBits;
+    this.fingerprints = allocateFingerprints();
+    for (int index = 0; index < idCount; index++) {
+      long bit = (long) index * fingerprintBits;
+      int offset = (int) (bit >>> 3);
+      int shifted = toFingerprint(source.getFingerprint(index)) << (bit & 7);
+      INT.set(fingerprints, offset, (int) INT.get(fingerprints, offset) | shifted);
+    }
+  }
+
+  private byte[] allocateFingerprints() {
+    return new byte[(int) ((long) idCount * fingerprintBits / Byte.SIZE) + Integer.BYTES];
+  }
+
+  /** Returns a filter with at most {@code maxBits} for each fingerprint, which misses no id. */
+  IdPageFilter truncateFingerprints(int maxBits) {
+    return maxBits < fingerprintBits ? new IdPageFilter(this, maxBits) : this;
+  }
+
+  private int getFingerprint(int index) {
+    long bit = (long) index * fingerprintBits;
+    return toFingerprint((int) INT.get(fingerprints, (int) (bit >>> 3)) >>> (bit & 7));
+  }
+
+  private int toFingerprint(long sortKey) {
+    return (int) sortKey & ((1 << fingerprintBits) - 1);
   }
 
   /** Returns the filter of {@code records}, which are sorted, without its block fields. */
@@ -90,8 +145,6 @@ public final class IdPageFilter implements Page {
         || starts[starts.length - 1] != count) {
       throw new CorruptObjectException(objectName, "filter of " + count + " ids is inconsistent");
     }
-    char[] fingerprints = new char[count];
-    toLittleEndian(filter.getFingerprints()).asCharBuffer().get(fingerprints);
     long[] bits = new long[getWordCount(count)];
     toLittleEndian(filter.getBucketBits()).asLongBuffer().get(bits);
     int setBitCount = 0;
@@ -102,7 +155,7 @@ public final class IdPageFilter implements Page {
       throw new CorruptObjectException(
           objectName, "filter has " + setBitCount + " bucket bits, expected " + count);
     }
-    return new IdPageFilter(filter, fingerprints, bits, starts, offsets);
+    return new IdPageFilter(filter, count, bits, starts, offsets);
   }
 
   private static ByteBuffer toLittleEndian(ByteString bytes) {
@@ -161,7 +214,7 @@ public final class IdPageFilter implements Page {
     // A bucket has one id on average, and so two bits.
     int bit = bucketStarts[bucket / BUCKETS_PER_SAMPLE] + 2 * offset;
     return (int) bucketBits[Math.min(bit / Long.SIZE, bucketBits.length - 1)]
-        + fingerprints[Math.min(bit - bucket, fingerprints.length - 1)];
+        + getFingerprint(Math.min(bit - bucket, idCount - 1));
   }
 
   /** Returns the first index, at least {@code minIndex}, that may have {@code sortKey}, or -1. */
@@ -173,7 +226,7 @@ public final class IdPageFilter implements Page {
     int bit = skipBuckets(bucketStarts[bucket / BUCKETS_PER_SAMPLE], bucket % BUCKETS_PER_SAMPLE);
     for (; (bucketBits[bit / Long.SIZE] >>> (bit % Long.SIZE) & 1) != 0; bit++) {
       int index = bit - bucket;
-      if (index >= minIndex && fingerprints[index] == (char) sortKey) {
+      if (index >= minIndex && getFingerprint(index) == toFingerprint(sortKey)) {
         return index;
       }
     }
@@ -182,13 +235,13 @@ public final class IdPageFilter implements Page {
 
   /** Returns whether {@code records} are sorted, and have this filter's keys and fingerprints. */
   boolean matches(IdRecords records) {
-    if (records.getCount() != fingerprints.length || records.getSortKey(0) != firstKey) {
+    if (records.getCount() != idCount || records.getSortKey(0) != firstKey) {
       return false;
     }
     long previousKey = firstKey;
-    for (int index = 0; index < fingerprints.length; index++) {
+    for (int index = 0; index < idCount; index++) {
       long sortKey = records.getSortKey(index);
-      if (sortKey < previousKey || fingerprints[index] != (char) sortKey) {
+      if (sortKey < previousKey || getFingerprint(index) != toFingerprint(sortKey)) {
         return false;
       }
       previousKey = sortKey;
@@ -197,7 +250,7 @@ public final class IdPageFilter implements Page {
   }
 
   int getIdCount() {
-    return fingerprints.length;
+    return idCount;
   }
 
   int getBlockCount() {
@@ -220,7 +273,7 @@ public final class IdPageFilter implements Page {
 
   @Override
   public long getHeapBytes() {
-    return (long) Character.BYTES * fingerprints.length
+    return fingerprints.length
         + (long) Long.BYTES * bucketBits.length
         + (long) Integer.BYTES * (bucketStarts.length + blockStarts.length + blockOffsets.length);
   }

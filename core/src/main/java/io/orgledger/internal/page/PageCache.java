@@ -1,5 +1,7 @@
 package io.orgledger.internal.page;
 
+import static io.orgledger.internal.page.IdPageFilter.OVERHEAD_BITS_PER_ID;
+import static io.orgledger.internal.page.IdPageFilter.STORED_FINGERPRINT_BITS;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * is protected only once a point read uses it again, so scans, flushes and retries evict no filter.
  * Each segment is a FIFO queue; in the protected one, a page that was used since it was queued is
  * queued again. Large values have a third segment, with at most an eighth of the cache.
+ *
+ * <p>If the filters in use exceed the protected segment, all of them get shorter fingerprints. Half
+ * the size then costs a read for one write in 60 and each run, where evictions would cost one for
+ * every second write. See journal/decisions/store/cost.md.
  */
 public final class PageCache {
   /** Heap of an address, a map entry and a page's object headers. */
@@ -20,6 +26,12 @@ public final class PageCache {
 
   /** G1 never moves an array of this size, so many of them would fragment the heap. */
   private static final int LARGE_VALUE_BYTES = 512 << 10;
+
+  /** The filters' part of the protected segment. The rest keeps its queue from cycling. */
+  private static final double FILTER_FRACTION = 0.95;
+
+  /** With fewer bits, false matches would cost more reads than evictions do. */
+  private static final int MIN_FINGERPRINT_BITS = 4;
 
   private final Segment largeValues = new Segment();
   private final Segment probation = new Segment();
@@ -60,6 +72,14 @@ public final class PageCache {
       handle.page = null;
       sizeBytes -= getWeight(page);
       return page;
+    }
+
+    /** Moves {@code handle} to the end of the queue, with {@code page} in place of its page. */
+    void requeue(PageAddress address, Handle handle, Page page) {
+      sizeBytes += getWeight(page) - getWeight(requireNonNull(handle.page));
+      handle.page = page;
+      handles.remove(address);
+      handles.put(address, handle);
     }
 
     PageAddress getEldest() {
@@ -122,7 +142,7 @@ public final class PageCache {
 
   /** Adds a page. A filter is protected at once, since every write to its key needs it. */
   void put(PageAddress address, Page page) {
-    put(address, page, page instanceof IdPageFilter ? protectedPages : probation);
+    put(address, shrinkFilter(address, page), page instanceof IdPageFilter ? protectedPages : probation);
   }
 
   private void put(PageAddress address, Page page, Segment segment) {
@@ -132,6 +152,20 @@ public final class PageCache {
     }
     (isLargeValue(address) ? largeValues : segment).add(address, page);
     evictExcess();
+  }
+
+  /** Truncates a filter so that all filters in use fit, and returns any other page as it is. */
+  private Page shrinkFilter(PageAddress address, Page page) {
+    long demandBytes = memory.getFilterBytes();
+    if (demandBytes == 0 || !(page instanceof IdPageFilter filter)) {
+      return page;
+    }
+    double fraction = FILTER_FRACTION * getProtectedLimitBytes(getLimitBytes()) / demandBytes;
+    double bitsPerId = fraction * (STORED_FINGERPRINT_BITS + OVERHEAD_BITS_PER_ID);
+    // Page ids are random, so the mean width has the fractional part of bitsPerId too.
+    double rounding = (address.pageId() & 0xff) / 256.0;
+    return filter.truncateFingerprints(
+        Math.max(MIN_FINGERPRINT_BITS, (int) (bitsPerId - OVERHEAD_BITS_PER_ID + rounding)));
   }
 
   private void evictExcess() {
@@ -145,8 +179,7 @@ public final class PageCache {
       Handle handle = requireNonNull(protectedPages.handles.get(eldest));
       if (handle.used) {
         handle.used = false;
-        protectedPages.handles.remove(eldest);
-        protectedPages.handles.put(eldest, handle);
+        protectedPages.requeue(eldest, handle, shrinkFilter(eldest, requireNonNull(handle.page)));
       } else {
         probation.add(eldest, requireNonNull(protectedPages.remove(eldest)));
       }

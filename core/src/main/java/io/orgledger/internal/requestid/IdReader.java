@@ -56,6 +56,10 @@ public final class IdReader {
     erasedVersion = version;
   }
 
+  public long getRecentFilterBytes() {
+    return recentRuns.filterBytes;
+  }
+
   public int touchRuns() {
     return recentRuns.getRunCount();
   }

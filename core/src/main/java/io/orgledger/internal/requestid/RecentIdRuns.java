@@ -23,6 +23,9 @@ final class RecentIdRuns {
   /** The latest timestamp in the runs before that one. */
   final long olderMaxTimestampMillis;
 
+  /** The stored size of the filters of the recent runs. */
+  final long filterBytes;
+
   /** For each run, the index of its first page in the other arrays, followed by the total. */
   private final int[] pageStarts;
 
@@ -45,11 +48,14 @@ final class RecentIdRuns {
     }
     firstKeys = new long[pageStarts[recent.size()]];
     int pageIndex = 0;
+    long totalBytes = 0;
     for (IdRun run : recent) {
       for (IdRun.Page page : run.getPagesList()) {
         firstKeys[pageIndex++] = page.getFirstKey();
+        totalBytes += page.getFilterLength();
       }
     }
+    filterBytes = totalBytes;
     filters = new PageCache.Handle[firstKeys.length];
   }
 

@@ -352,6 +352,11 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public long getRecentFilterBytes() {
+    return idReader.getRecentFilterBytes();
+  }
+
+  @Override
   public long getMemoryBytes() {
     return OBJECT_OVERHEAD_BYTES + layoutHeapBytes + entries.getHeapBytes() + ids.getHeapBytes();
   }

@@ -1,0 +1,51 @@
+package io.orgledger.internal.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.requestid.RequestLookup;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One run of ten pages, whose filters take 92 KB. */
+class FilterTruncationTest {
+  private static final int ID_COUNT = 40_000;
+  private static final int LOOKUP_COUNT = 5_000;
+
+  @ParameterizedTest
+  @CsvSource({"130000, 15", "90000, 30", "64000, 60", "54000, 150", "44000, 450"})
+  void findsEveryIdAndReadsFewBlocksIfFiltersExceedCache(long cacheBytes, long maxReadCount) {
+    StateFixture fixture =
+        new StateFixture(
+            1, new StateSettings(cacheBytes, 16 << 10, 64 << 10, 256, 4_000, 1 << 20, 16));
+    KeyState writer = fixture.open(Snapshot.getDefaultInstance());
+    List<Request> saved = new ArrayList<>();
+    for (int index = 0; index < ID_COUNT; index++) {
+      saved.add(fixture.createRequest().build());
+      fixture.write(writer, saved.get(index));
+    }
+    fixture.saveCheckpoint(writer, 1);
+    Snapshot snapshot = fixture.saveCheckpoint(writer, 1);
+    MemoryBudget memory = new MemoryBudget(64 << 20);
+    KeyState state = fixture.open(fixture.createStore(memory), snapshot);
+    memory.setFilterBytes(state.getRecentFilterBytes());
+
+    long startReadCount = fixture.getCounter("page_reads_total");
+    for (int index = 0; index < LOOKUP_COUNT; index++) {
+      assertThat(fixture.findRequest(state, fixture.createRequest().build()))
+          .isInstanceOf(RequestLookup.New.class);
+    }
+
+    assertThat(fixture.getCounter("page_reads_total") - startReadCount)
+        .isLessThan(maxReadCount * snapshot.getIdRunsCount());
+    for (int index = 0; index < ID_COUNT; index += 13) {
+      assertThat(fixture.findRequest(state, saved.get(index)))
+          .isInstanceOf(RequestLookup.Duplicate.class);
+    }
+  }
+}
