@@ -142,7 +142,10 @@ public final class PageCache {
 
   /** Adds a page. A filter is protected at once, since every write to its key needs it. */
   void put(PageAddress address, Page page) {
-    put(address, shrinkFilter(address, page), page instanceof IdPageFilter ? protectedPages : probation);
+    put(
+        address,
+        shrinkFilter(address, page),
+        page instanceof IdPageFilter ? protectedPages : probation);
   }
 
   private void put(PageAddress address, Page page, Segment segment) {

@@ -467,15 +467,17 @@ class ErasureScenarioTest {
   @Test
   void completesEachErasureWhileLaterOnesKeepComing() {
     spreadContent(ClusterSettings.TINY);
-    erase(a);
-    long firstVersion = erasedVersion;
-    for (int count = 0; count < 100; count++) {
-      scenario.saveWrites(a, 1);
+    // An erasure takes about 5 s, however fast the writes are.
+    long endNanos = scenario.world.getNanos() + Duration.ofSeconds(25).toNanos();
+    Set<Long> completedVersions = new HashSet<>();
+    while (scenario.world.getNanos() < endNanos) {
       erase(a);
+      scenario.saveWrites(a, 1);
+      completedVersions.add(scenario.getHead().getSnapshot().getCompletedErasure().getVersion());
     }
+    erase(a);
 
-    assertThat(scenario.getHead().getSnapshot().getCompletedErasure().getVersion())
-        .isGreaterThan(firstVersion);
+    assertThat(completedVersions).filteredOn(version -> version > 0).hasSizeGreaterThanOrEqualTo(4);
     assertErasedInTime();
   }
 
