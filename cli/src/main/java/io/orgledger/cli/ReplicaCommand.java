@@ -1,5 +1,8 @@
 package io.orgledger.cli;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Replica;
 import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.cli.warmup.WarmUp;
@@ -102,15 +105,25 @@ final class ReplicaCommand implements Callable<Integer> {
     var stop = GracefulStop.install(Duration.ofSeconds(drainTimeoutSeconds), stopRequest);
     int exitCode = ExitCode.SOFTWARE;
     try {
-      if (!Boolean.FALSE.equals(warmUp)) {
-        WarmUp.run(warmUp == null ? WarmUp.Size.SHORT : WarmUp.Size.LONG);
+      // Unless the replica's own start is late, it is ready within 6 s also on a slow core.
+      var warmUpEnd = new CompletableFuture<Boolean>().completeOnTimeout(false, 4500, MILLISECONDS);
+      if (Boolean.FALSE.equals(warmUp)) {
+        warmUpEnd.complete(true);
+      } else {
+        WarmUp.run(
+            warmUp == null ? WarmUp.Size.SHORT : WarmUp.Size.LONG, () -> warmUpEnd.complete(true));
       }
       // The port is bound first: joining fences a running replica of the same name, which a process
       // that then fails on its port must not do.
       try (webhooks;
           replica;
           LedgerServer server = LedgerServer.start(replica, serverSettings)) {
+        server.setWarmingUp(true);
         if (stop.startReplica(replica)) {
+          if (!warmUpEnd.isDone() && isStandby(replica)) {
+            CompletableFuture.anyOf(warmUpEnd, stopRequest).join();
+          }
+          server.setWarmingUp(false);
           printReadyLine(replica, server);
           stopRequest.join();
           stop.drainReplica(replica, server);
@@ -121,6 +134,18 @@ final class ReplicaCommand implements Callable<Integer> {
     } finally {
       stop.finish(exitCode);
     }
+  }
+
+  /**
+   * The other members serve a standby's share, so it gets no traffic until it has finished its
+   * warm-up and met its peers (journal/decisions/operations/warm-up.md).
+   */
+  private static boolean isStandby(Replica replica) {
+    return replica.getMembers().exceptionally(failure -> List.of()).join().stream()
+        .anyMatch(
+            member ->
+                member.name().equals(replica.getName())
+                    && member.state() == MemberInfo.State.STANDBY);
   }
 
   private void printReadyLine(Replica replica, LedgerServer server) {

@@ -44,6 +44,7 @@ public final class LedgerServer implements AutoCloseable {
   private final CompletableFuture<Void> replicaStart = new CompletableFuture<>();
   private final CompletableFuture<Void> drainEnd = new CompletableFuture<>();
   private volatile int port;
+  private volatile boolean warmingUp;
 
   private LedgerServer(
       Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
@@ -52,7 +53,8 @@ public final class LedgerServer implements AutoCloseable {
     workers = new BodyWorkers(memory, settings.threadCount());
     RequestDispatcher dispatcher =
         new RequestDispatcher(
-            Endpoints.newRouter(replica, memory, isOverloaded, settings.threadCount(), drainEnd),
+            Endpoints.newRouter(
+                replica, memory, isOverloaded, () -> warmingUp, settings.threadCount(), drainEnd),
             new AccessControl(settings.apiToken(), settings.adminToken(), settings.metricsToken()),
             memory,
             workers,
@@ -91,6 +93,11 @@ public final class LedgerServer implements AutoCloseable {
           "cannot serve HTTP on " + settings.address() + ": " + e.getMessage(), e);
     }
     return server;
+  }
+
+  /** While this is set, {@code /readyz} answers 503, and other requests are served as usual. */
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
   }
 
   /** Returns the base URL, with the port that was bound. */

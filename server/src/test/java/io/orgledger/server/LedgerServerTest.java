@@ -222,6 +222,21 @@ class LedgerServerTest {
   }
 
   @Test
+  void servesRequestsButIsNotReadyWhileWarmingUp() {
+    try (LedgerServer server =
+        startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1))) {
+      ApiClient api = new ApiClient(server);
+      server.setWarmingUp(true);
+      api.sendRequest("GET", "/readyz", "").expectProblem(503, "unavailable");
+      api.getJson("/v1/orgs/a/usage");
+
+      server.setWarmingUp(false);
+
+      api.getJson("/readyz");
+    }
+  }
+
+  @Test
   void reportsThatNothingWasAppliedOnceTheReplicaHasStopped() {
     try (LedgerServer server =
         startServer(new ServerSettings(FREE_PORT, null, null, null, null, 1))) {

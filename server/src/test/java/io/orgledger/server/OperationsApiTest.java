@@ -49,6 +49,7 @@ class OperationsApiTest {
             FLEET.getCluster().getReplica(0),
             new HttpMemory(new MemoryBudget(1)),
             () -> false,
+            () -> false,
             1,
             new CompletableFuture<>());
     assertThat(routes.getLatencies().keySet()).isEqualTo(OPEN_API.getOperations());

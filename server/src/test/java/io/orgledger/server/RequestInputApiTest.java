@@ -90,6 +90,7 @@ class RequestInputApiTest {
                 FLEET.getCluster().getReplica(0),
                 new HttpMemory(new MemoryBudget(1)),
                 () -> false,
+                () -> false,
                 1,
                 new CompletableFuture<>())
             .getRoutes();

@@ -69,8 +69,11 @@ public final class WarmUp implements AutoCloseable {
 
   WarmUp() {}
 
-  /** Runs the warm-up. A failure is only logged, since a cold replica is slower but correct. */
-  public static void run(Size size) {
+  /**
+   * Returns after the handoff, and runs {@code onEnded} after the failover. A failure is only
+   * logged, since a cold replica is slower but correct.
+   */
+  public static void run(Size size, Runnable onEnded) {
     LOG.info("warming up: the replicas warm-up-1 to warm-up-3 are temporary, on a store in memory");
     WarmUp warmUp = new WarmUp();
     // The failover mostly waits for timers, and no key of the real replica needs it this early.
@@ -87,6 +90,7 @@ public final class WarmUp implements AutoCloseable {
                   }
                   warmUp.close();
                   LOG.info("the warm-up has ended");
+                  onEnded.run();
                 },
                 WarmUp::startDaemon);
   }

@@ -16,6 +16,7 @@ public final class Endpoints {
       Replica replica,
       HttpMemory memory,
       BooleanSupplier isOverloaded,
+      BooleanSupplier isWarmingUp,
       int eventLoopCount,
       CompletionStage<Void> drainEnd) {
     HttpRouter router = new HttpRouter();
@@ -28,7 +29,7 @@ public final class Endpoints {
     new OrganizationEndpoints(owner).addRoutes(router);
     new FleetEndpoints(replica, memory.getBudget(), drainEnd).addRoutes(router);
     new StatusEndpoints(replica).addRoutes(router);
-    OperationsEndpoints.addRoutes(router, replica);
+    OperationsEndpoints.addRoutes(router, replica, isWarmingUp);
     router.addRoute(
         "GET",
         "/metrics",

@@ -15,12 +15,13 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Probes, membership, ownership and the API's description. */
 final class OperationsEndpoints {
   private OperationsEndpoints() {}
 
-  static void addRoutes(HttpRouter router, Replica replica) {
+  static void addRoutes(HttpRouter router, Replica replica, BooleanSupplier isWarmingUp) {
     router.addRoute("GET", "/healthz", Access.PUBLIC, exchange -> sendStatus(exchange, "ok"));
     router
         .addRoute(
@@ -29,6 +30,8 @@ final class OperationsEndpoints {
             Access.PUBLIC,
             exchange -> {
               requireReady(replica);
+              refuseIfPresent(
+                  isWarmingUp.getAsBoolean() ? Optional.of("it is warming up") : Optional.empty());
               sendStatus(exchange, "ready");
             })
         .markAsProbe();
