@@ -68,6 +68,9 @@ final class RoundAcquisition {
 
     boolean hasUrgentOffer();
 
+    /** Returns whether a call for the key has waited at its previous holder, as a hint showed. */
+    boolean hasHint();
+
     /** A step begins that retains {@code heapBytes}. */
     void onStepStarted(long heapBytes);
 
@@ -243,6 +246,9 @@ final class RoundAcquisition {
         calls.stream().filter(call -> !draft.writes.contains(call)).toList();
     if (!calls.isEmpty()) {
       attempt.onCallWaiting(/* needsCommit= */ !remainingCalls.isEmpty());
+      if (host.hasHint()) {
+        attempt.onCallWaitedForSeal();
+      }
     }
     remainingCalls.stream()
         .filter(Call::isWrite)

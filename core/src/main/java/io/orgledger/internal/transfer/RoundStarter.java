@@ -82,6 +82,21 @@ final class RoundStarter {
     }
 
     /**
+     * A call that has waited for a seal is among the slowest of a failover, so its put is sent
+     * twice. After the loss of several logs that would cost more CPU than it saves time.
+     */
+    void onCallWaitedForSeal() {
+      if (swap != null
+          && mayHedge
+          && hedgeDelayNanos > 0
+          && !hedging.isCongested()
+          && cause == Cause.SEALED
+          && placement.getView().getSealedLogIds().size() == 1) {
+        swap.sendAttempt();
+      }
+    }
+
+    /**
      * A call that meets a handoff has waited for the release, so its further puts are hedged at
      * once.
      *

@@ -161,6 +161,11 @@ final class Takeover {
     }
 
     @Override
+    public boolean hasHint() {
+      return hintedRequest != null;
+    }
+
+    @Override
     public boolean hasUrgentOffer() {
       return offers.hasOffer(Offer::getUrgent);
     }

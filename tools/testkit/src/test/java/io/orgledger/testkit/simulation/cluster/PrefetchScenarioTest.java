@@ -61,7 +61,7 @@ class PrefetchScenarioTest {
 
     scenario.waitUntil(() -> scenario.getHead().getLogId() == successor.getLogId());
 
-    assertThat(requestedNames).as("only the head put").containsExactly(HEAD_NAME);
+    assertThat(requestedNames).as("only the head put, twice").containsExactly(HEAD_NAME, HEAD_NAME);
     assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(WRITE_COUNT + 1);
   }
