@@ -31,20 +31,14 @@ final class FailureDetector implements RootWatch.Policy {
   /** Each member that is presumed dead extends the monitored part of the ring by this many. */
   private static final int EXPANSION_FACTOR = 4;
 
-  /** Time for a relayed ping, and for the last put of a killed process to land. */
-  private static final long REFUSAL_WAIT_NANOS = MILLISECONDS.toNanos(70);
+  /** Time for a relayed ping. The root's read and a fence take about as long. */
+  private static final long REFUSAL_WAIT_NANOS = MILLISECONDS.toNanos(40);
 
   /**
    * Each further monitor of a refusing member waits this much longer. That covers a fence with
    * tombstones, whose 100 reads all monitors would otherwise repeat.
    */
   private static final long REFUSAL_RANK_TICKS = 3;
-
-  /**
-   * A read this long before the end of the first wait finds the last put, and rarely delays the
-   * seal.
-   */
-  private static final long LAST_READ_LEAD_NANOS = MILLISECONDS.toNanos(30);
 
   /**
    * Time for a fence with tombstones. It ends the stream of a writer that stalls almost too long.
@@ -199,10 +193,9 @@ final class FailureDetector implements RootWatch.Policy {
     List<Link> refusingLinks = new ArrayList<>();
     for (Link link : ranks.computeRanks().keySet()) {
       // The first ping to a member behind a dead one shows whether that run continues.
-      links.monitor(
-          link,
-          PING_INTERVAL_TICKS,
-          overlay.getNeighbors().stream().anyMatch(member -> member.logId() == link.logId));
+      if (overlay.getNeighbors().stream().noneMatch(member -> member.logId() == link.logId)) {
+        links.monitor(link, PING_INTERVAL_TICKS, /* isNeighbor= */ false);
+      }
       if (link.refused) {
         refusingLinks.add(link);
         startRefusalWait(startWatch(link));
@@ -222,9 +215,8 @@ final class FailureDetector implements RootWatch.Policy {
     pingMembers(overlay.getPeers());
     scheduleWhileRefused(
         watch,
-        REFUSAL_WAIT_NANOS - LAST_READ_LEAD_NANOS,
+        REFUSAL_WAIT_NANOS / 2,
         () -> {
-          watch.readRoot();
           if (!reachesHalfOf(overlay.getPeers(), ackCount)) {
             pingMembers(listSample());
           }
@@ -236,6 +228,8 @@ final class FailureDetector implements RootWatch.Policy {
           refusalAckCounts.put(watch.link.logId, ackCount);
           watch.sealIfDue();
         });
+    // Busy peers may answer later, and the next tick can be further away.
+    scheduleWhileRefused(watch, 2 * REFUSAL_WAIT_NANOS, watch::sealIfDue);
   }
 
   /** After the loss of a third of a fleet, one monitor in six has lost half of its eight peers. */

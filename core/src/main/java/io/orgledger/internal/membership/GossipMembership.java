@@ -297,6 +297,8 @@ public final class GossipMembership implements MembershipLifecycle {
 
   private void onLogSealed(Member member) {
     if (!receiver.isOwnLog(member.logId())) {
+      // Before this replica's own work on the new view, since every successor waits for the news.
+      gossip.flushChanges();
       gossip.notifySealedMember(member);
     }
   }

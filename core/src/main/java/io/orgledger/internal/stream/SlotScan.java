@@ -38,6 +38,9 @@ public final class SlotScan {
   /** A seal waits for the slowest put of a whole window. */
   private static final long TOMBSTONE_HEDGE_NANOS = MILLISECONDS.toNanos(60);
 
+  /** A killed writer's last puts land after the listing, and each moves the end of the fence. */
+  private static final int LATE_SEGMENT_COUNT = 4;
+
   private static final long LISTING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final StoreClient store;
@@ -175,19 +178,17 @@ public final class SlotScan {
     store.listAll(
         getStreamPrefix(),
         names -> {
-          TreeSet<Long> listedSlots = new TreeSet<>();
+          Set<Long> listedSlots = new HashSet<>();
           parseSlotNumbers(names).forEach(listedSlots::add);
-          long emptySlot =
-              listedSlots.isEmpty()
-                  ? gapSlot
-                  : Math.max(gapSlot, listedSlots.last() - StreamFormat.WINDOW + 1);
+          long emptySlot = gapSlot;
           while (listedSlots.contains(emptySlot)) {
             emptySlot++;
           }
           // The puts take longer, so they go first.
           requestSlots(
               LongStream.concat(
-                      LongStream.range(emptySlot, emptySlot + StreamFormat.WINDOW),
+                      LongStream.range(
+                          emptySlot, emptySlot + StreamFormat.WINDOW + LATE_SEGMENT_COUNT),
                       parseSlotNumbers(names))
                   .distinct(),
               (slot, onFound) -> {

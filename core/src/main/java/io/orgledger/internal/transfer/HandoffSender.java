@@ -116,7 +116,14 @@ final class HandoffSender {
     View view = placement.getView();
     Placement contenders = view.selectContenders(previousView, placement.getLogId());
     previousView = view;
-    for (HeldKey held : keys.getKeys()) {
+    // A seal adds no contender, and its takeovers must not wait for a pass over all held keys.
+    boolean keepsAllKeys =
+        moves.isEmpty()
+            && contenders.getMembers().stream()
+                .map(Member::logId)
+                .toList()
+                .equals(List.of(placement.getLogId()));
+    for (HeldKey held : keepsAllKeys ? List.<HeldKey>of() : keys.getKeys()) {
       Member winner = contenders.findPreferredOwner(held.getListing().getKeyHash());
       if (winner == null
           || winner.logId() != placement.getLogId()

@@ -374,18 +374,20 @@ class StreamScenarioTest {
   }
 
   @Test
-  void extendsUrgentFenceWhenSegmentFillsItsFirstSlot() {
+  void extendsUrgentFenceWhenSegmentsFillItsFirstSlots() {
     Group group = startAttachedGroup(RARE_ROOTS);
     hideTombstonesFromWriter();
-    Predicate<StoreRequest> isFirstTombstone =
-        matchRequests(READER, StoreRequest.Method.PUT, getNextSlotName(group)::equals);
+    // One more than the fence allows for. It sends each tombstone twice, in the order of the slots.
+    int lateSegmentCount = 5;
+    Predicate<StoreRequest> isTombstone =
+        matchRequests(READER, StoreRequest.Method.PUT, ObjectNames::isSlotName);
     List<HeldRequest> attempts =
-        List.of(store.holdNext(isFirstTombstone), store.holdNext(isFirstTombstone));
+        Stream.generate(() -> store.holdNext(isTombstone)).limit(2 * lateSegmentCount).toList();
     cluster.sendSeal(group.holder().getLogId(), /* isUrgent= */ true);
     scenario.waitUntil(() -> attempts.stream().allMatch(HeldRequest::isCaptured));
     cluster.getReaderProcess().pause();
 
-    scenario.saveWrites(group.holder(), 1);
+    scenario.saveWrites(group.holder(), lateSegmentCount);
     attempts.forEach(HeldRequest::release);
     cluster.getReaderProcess().resume();
 
