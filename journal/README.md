@@ -61,6 +61,7 @@ The journal records why the system is as it is: each problem, the options with t
 | Decision | Subject | Status |
 | --- | --- | --- |
 | [failure-detection](decisions/membership/failure-detection.md) | Ring monitors and the seal wait | Current |
+| [fast-failover](decisions/membership/fast-failover.md) | The early fence, first-use work, huge pages and the tolerated stall | Current |
 | [gossip-and-partitions](decisions/membership/gossip-and-partitions.md) | Gossip, relays and the partition rule | Current |
 | [health](decisions/membership/health.md) | A replica gives up its keys if a peer would serve them better | Current |
 | [joining](decisions/membership/joining.md) | Which replicas may join | Current |
