@@ -21,6 +21,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [log-layout](decisions/commit/log-layout.md) | Runs are written from memory, never read back | Current |
 | [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
 | [slot-timing](decisions/commit/slot-timing.md) | The slot interval follows the load of a group | Current |
+| [busy-writer](decisions/commit/busy-writer.md) | Stream messages are urgent, and holders leave a busy writer; it has no thread of its own | Current |
 | [writer-choice](decisions/commit/writer-choice.md) | Stream writers announce their load, and surplus streams merge | Current |
 | [stream-by-default](decisions/commit/stream-by-default.md) | The stream is always on; erasures, refused objects and denied requests under it | Current |
 | [stream-congestion](decisions/commit/stream-congestion.md) | Segments, fallback roots and spills back off on a saturated link or a throttling store | Current |

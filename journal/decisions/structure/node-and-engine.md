@@ -31,4 +31,4 @@ Listing the transitions showed one that the old comment lacked: from joining to 
 - The stream writers reserve from the engine's memory budget.
 - `MembershipLifecycle.Host` opens, commits and closes one log.
 
-**What still assumes one thread.** `StreamHostService` uses the node's `Scheduler`, `StoreScheduler`, `Metrics` and `StreamPeers.getView`. A thread of its own needs its own of each.
+**What still assumes one thread.** `StreamHostService` uses the node's `Scheduler`, `StoreScheduler`, `Metrics` and `StreamPeers.getView`. A thread of its own needs its own of each, and [was not built](../commit/busy-writer.md).

@@ -55,6 +55,11 @@ public interface Scheduler {
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Cancellable schedule(long delayNanos, Runnable task);
 
+  /** Like {@link #schedule}, but {@code task} overtakes the queued tasks once it is due. */
+  default Cancellable scheduleUrgently(long delayNanos, Runnable task) {
+    return schedule(delayNanos, task);
+  }
+
   /** A scheduled task. */
   interface Cancellable {
     /** Prevents the task from running; has no effect if it has run. */

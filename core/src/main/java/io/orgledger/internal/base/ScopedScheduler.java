@@ -56,4 +56,9 @@ public final class ScopedScheduler implements Scheduler {
   public Cancellable schedule(long delayNanos, Runnable task) {
     return delegate.schedule(delayNanos, lifetime.bindTask(task));
   }
+
+  @Override
+  public Cancellable scheduleUrgently(long delayNanos, Runnable task) {
+    return delegate.scheduleUrgently(delayNanos, lifetime.bindTask(task));
+  }
 }

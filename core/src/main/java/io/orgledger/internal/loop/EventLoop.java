@@ -200,6 +200,12 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     };
   }
 
+  @Override
+  public Cancellable scheduleUrgently(long delayNanos, Runnable task) {
+    var future = protocolExecutor.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
   public boolean isProtocolThread() {
     return protocolExecutor.inEventLoop();
   }

@@ -8,6 +8,14 @@ import io.orgledger.internal.proto.PeerMessage;
  * call.
  */
 public interface Network {
+  /**
+   * Returns whether {@code message} overtakes the queued work of its sender and its receiver. Pings
+   * show that a replica is alive, and a whole group waits for the messages of a stream's writer.
+   */
+  static boolean isUrgent(PeerMessage message) {
+    return message.hasPing() || message.hasAck() || message.getOwnership().hasStream();
+  }
+
   void setListener(Listener listener);
 
   /** Sends {@code message} to {@code address} (host:port), or drops it if that queue is full. */

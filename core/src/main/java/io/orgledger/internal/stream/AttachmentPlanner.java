@@ -19,12 +19,9 @@ final class AttachmentPlanner {
 
   private static final double RATE_WEIGHT = 0.3;
 
-  /** The time between two searches, which grows while attachments end without a saved batch. */
+  /** The time between two searches, which grows while they gain nothing. */
   private static final Backoff SEARCH_NANOS =
       new Backoff(MILLISECONDS.toNanos(500), SECONDS.toNanos(8));
-
-  /** Without statuses, each search for a better writer sends a request to every full one. */
-  private static final long LEVEL_2_SEARCH_NANOS = SECONDS.toNanos(5);
 
   private final long logId;
   private final Scheduler scheduler;
@@ -34,7 +31,11 @@ final class AttachmentPlanner {
   private final WriterSelector selector;
   private final WriterSearch search;
   private long nextSearchNanos;
-  private long nextLevel2SearchNanos;
+  private long nextMoveNanos;
+
+  /** The consecutive searches for a better writer that have left one to be found. */
+  private int moveAttemptCount;
+
   private int failureCount;
   private int tickWriteCount;
   private long lastSampleNanos;
@@ -55,7 +56,7 @@ final class AttachmentPlanner {
     search = new WriterSearch(logId, scheduler, peers, settings.zone());
     lastSampleNanos = scheduler.getNanos();
     nextSearchNanos = lastSampleNanos;
-    nextLevel2SearchNanos = lastSampleNanos;
+    nextMoveNanos = lastSampleNanos;
   }
 
   void countWrites(int writeCount) {
@@ -111,11 +112,20 @@ final class AttachmentPlanner {
     }
     if (!selector.isAvailable(writerLogId)) {
       startSearch(selector.listAllWriters(getLoad()));
-    } else if (featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3)) {
-      startSearch(selector.listBetterWriters(writerLogId, getLoad()));
-    } else if (scheduler.getNanos() - nextLevel2SearchNanos >= 0) {
-      nextLevel2SearchNanos = scheduler.getNanos() + LEVEL_2_SEARCH_NANOS;
-      startSearch(selector.listPrecedingMembers(writerLogId));
+    } else if (scheduler.getNanos() - nextMoveNanos >= 0) {
+      boolean hasStatuses = featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3);
+      List<Candidate> candidates =
+          hasStatuses
+              ? selector.listBetterWriters(writerLogId, getLoad())
+              : selector.listPrecedingMembers(writerLogId);
+      if (candidates.isEmpty()) {
+        moveAttemptCount = 0;
+      } else {
+        nextMoveNanos =
+            scheduler.getNanos()
+                + SEARCH_NANOS.sampleDelay(moveAttemptCount++, scheduler.getRandom());
+        startSearch(candidates);
+      }
     }
   }
 
@@ -152,10 +162,6 @@ final class AttachmentPlanner {
   /** See {@link WriterSearch#acceptReply}. */
   boolean acceptReply(StreamMessage reply) {
     return search.acceptReply(reply);
-  }
-
-  long getNanosSinceRequest() {
-    return search.getNanosSinceRequest();
   }
 
   private boolean isSearchDue() {

@@ -43,7 +43,7 @@ final class SlotClock {
 
   void adaptInterval(GroupLoad load, long nowNanos) {
     long costNanos = SECONDS.toNanos(MIN_WRITES_PER_PUT) / Math.max(1, load.writesPerSecond());
-    long cpuNanos = NANOS_PER_ATTACHMENT * load.attachmentCount();
+    long cpuNanos = NANOS_PER_ATTACHMENT * load.messageWeight() / GroupLoad.FULL_MESSAGE_WEIGHT;
     long targetNanos =
         Math.min(maxIntervalNanos, Math.max(MIN_INTERVAL_NANOS, Math.max(costNanos, cpuNanos)));
     if (Math.abs(targetNanos - intervalNanos) >= MIN_CHANGE_NANOS) {

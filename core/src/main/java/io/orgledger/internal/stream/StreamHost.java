@@ -51,6 +51,7 @@ final class StreamHost {
   private final Consumer<Runnable> confirmLogOpen;
   private final SlotStore backgroundSlots;
   private final WriterAnnouncer announcer;
+  private final BacklogMonitor backlog;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
   private final List<Purge> purges = new ArrayList<>();
   private long lastStreamNumber;
@@ -80,6 +81,7 @@ final class StreamHost {
     backgroundSlots =
         new SlotStore(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
     account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
+    backlog = new BacklogMonitor(scheduler, () -> !getOpenAttachments().isEmpty());
     announcer = new WriterAnnouncer(scheduler, peers, this::describeStatus);
     metrics.setGauge("stream_attachments", () -> getOpenAttachments().size());
     scheduler.schedule(TICK_NANOS, this::runTick);
@@ -95,6 +97,7 @@ final class StreamHost {
     if (!isAvailable()
         || !request.getZone().equals(settings.zone())
         || (request.getRequiresGroup() && group.isEmpty())
+        || (request.getRequiresSpareCpu() && backlog.isBusy())
         || (!hasCapacity && (request.getLogId() != logId || request.getRequiresGroup()))) {
       return null;
     }
@@ -170,7 +173,8 @@ final class StreamHost {
         .setZone(settings.zone())
         .setStartMillis(groupStartMillis)
         .setWritesPerSecond(load.writesPerSecond())
-        .setAttachmentCount(load.attachmentCount())
+        .setMessageWeight(load.messageWeight())
+        .setBusy(backlog.isBusy())
         .setUnavailable(!isAvailable());
   }
 
@@ -180,8 +184,9 @@ final class StreamHost {
   }
 
   private static GroupLoad sumLoad(List<Attachment> group) {
-    return new GroupLoad(
-        group.stream().mapToLong(attachment -> attachment.writesPerSecond).sum(), group.size());
+    return group.stream()
+        .map(attachment -> GroupLoad.ofHolder(attachment.writesPerSecond))
+        .reduce(GroupLoad.EMPTY, GroupLoad::add);
   }
 
   private void runTick() {

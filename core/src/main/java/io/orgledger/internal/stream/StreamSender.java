@@ -1,7 +1,6 @@
 package io.orgledger.internal.stream;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -55,8 +54,11 @@ public final class StreamSender {
   /** Bounds what the writer retains, and a seal adds to the root. A root is due at a quarter. */
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
-  /** A batch leaves this long, plus one round trip, before the put of its segment. */
-  private static final long SEND_LEAD_NANOS = MILLISECONDS.toNanos(4);
+  /**
+   * A batch leaves this share of the put interval before its tick. The writer starts the put
+   * earlier if every holder's batch has arrived.
+   */
+  private static final double SEND_LEAD_SHARE = 0.4;
 
   /**
    * A log in its own stream commits roots this many times as often. If its process dies, nobody
@@ -104,6 +106,7 @@ public final class StreamSender {
   private final AttachmentPlanner planner;
   private final FallbackBackoff backoff;
   private final Metrics.Counter fallbackCount;
+  private final Metrics.Counter grantCount;
 
   /** The batches after the saved root. */
   private final ArrayDeque<StreamBatch> batches = new ArrayDeque<>();
@@ -149,7 +152,6 @@ public final class StreamSender {
   private long stateStartNanos;
   private long lastBatchNanos;
   private long lastRootNanos;
-  private long sendLeadNanos;
 
   /** Batches leave at this time plus multiples of the put interval. */
   private long sendPhaseNanos;
@@ -173,6 +175,7 @@ public final class StreamSender {
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
     planner = new AttachmentPlanner(logId, scheduler, peers, settings, store::getFeatureLevel);
     backoff = new FallbackBackoff(settings.lateNanos());
+    grantCount = metrics.getCounter("stream_grants_total");
     fallbackCount = metrics.getCounter("stream_fallbacks_total");
     scheduler.schedule(AttachmentPlanner.TICK_NANOS, this::runTick);
   }
@@ -388,13 +391,10 @@ public final class StreamSender {
 
   void receiveAttachReply(StreamMessage reply) {
     if (lifetime.isActive() && planner.acceptReply(reply)) {
+      grantCount.increment();
       previousAttachment = attachment;
       attachment = reply.getAttachment();
       reportedNextSlot = 0;
-      // The first message on a link also waits for its connection.
-      sendLeadNanos =
-          SEND_LEAD_NANOS
-              + Math.min(planner.getNanosSinceRequest(), settings.putIntervalNanos() / 8);
       lastBatchNanos = scheduler.getNanos();
       setState(State.GRANTED);
       receiveProgress(attachment, reply.getAttachReply().getProgress());
@@ -417,7 +417,10 @@ public final class StreamSender {
           progress.getPutIntervalNanos() > 0
               ? progress.getPutIntervalNanos()
               : settings.putIntervalNanos();
-      sendPhaseNanos = scheduler.getNanos() + progress.getNextPutDelayNanos() - sendLeadNanos;
+      sendPhaseNanos =
+          scheduler.getNanos()
+              + progress.getNextPutDelayNanos()
+              - (long) (SEND_LEAD_SHARE * putIntervalNanos);
       if (progress.getClosed()) {
         replaceWriter();
       } else if (savesBatch && state == State.LATE) {

@@ -300,7 +300,8 @@ final class StreamWriter {
   private void schedulePut() {
     if (putTimer == null && mayStartSlot()) {
       putTimer =
-          scheduler.schedule(clock.getTickDelayNanos(scheduler.getNanos()), this::putSegment);
+          scheduler.scheduleUrgently(
+              clock.getTickDelayNanos(scheduler.getNanos()), this::putSegment);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.orgledger.internal.stream;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.placement.Member;
@@ -12,23 +13,22 @@ import java.util.Queue;
 import java.util.function.Supplier;
 
 /**
- * Sends a writer's status to all members in rounds, a few at a time so that no put waits for them.
+ * Sends a writer's status to all members in rounds, one at a time so that no put waits for them.
  * The last round is one that starts without an attachment.
  */
 final class WriterAnnouncer {
-  private static final long STEP_NANOS = MILLISECONDS.toNanos(100);
-  private static final int MIN_STEPS_PER_ROUND = 10;
-  private static final int MAX_MESSAGES_PER_STEP = 20;
+  private static final long MIN_ROUND_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_STEP_NANOS = MILLISECONDS.toNanos(5);
 
-  /** A status outlasts one lost message. */
-  private static final double VALID_ROUND_COUNT = 2.5;
+  /** A status outlasts a round that a backlog has slowed. */
+  private static final int VALID_ROUND_COUNT = 3;
 
   private final Scheduler scheduler;
   private final StreamPeers peers;
   private final Supplier<WriterStatus.Builder> statusSource;
   private final Queue<Long> recipients = new ArrayDeque<>();
-  private int roundStepCount;
-  private int remainingStepCount;
+  private long roundNanos;
+  private long stepNanos;
   private boolean lastRound;
   private boolean running;
 
@@ -50,23 +50,25 @@ final class WriterAnnouncer {
 
   private void runStep() {
     WriterStatus.Builder status = statusSource.get();
-    if (remainingStepCount == 0) {
-      if (lastRound) {
-        running = false;
-        return;
-      }
-      lastRound = status.getAttachmentCount() == 0;
-      List<Member> members = peers.getView().getMembers();
-      members.stream().filter(Member::isLive).map(Member::logId).forEach(recipients::add);
-      roundStepCount = Math.max(MIN_STEPS_PER_ROUND, recipients.size() / MAX_MESSAGES_PER_STEP + 1);
-      remainingStepCount = roundStepCount;
+    if (recipients.isEmpty() && !tryStartRound(status)) {
+      running = false;
+      return;
     }
-    status.setValidNanos((long) (VALID_ROUND_COUNT * roundStepCount * STEP_NANOS));
-    int messageCount = (recipients.size() + remainingStepCount - 1) / remainingStepCount;
-    for (int index = 0; index < messageCount; index++) {
-      peers.sendMessage(recipients.remove(), StreamMessage.newBuilder().setWriterStatus(status));
+    status.setValidNanos(VALID_ROUND_COUNT * roundNanos);
+    peers.sendMessage(recipients.remove(), StreamMessage.newBuilder().setWriterStatus(status));
+    scheduler.schedule(stepNanos, this::runStep);
+  }
+
+  private boolean tryStartRound(WriterStatus.Builder status) {
+    List<Long> logIds =
+        peers.getView().getMembers().stream().filter(Member::isLive).map(Member::logId).toList();
+    if (lastRound || logIds.isEmpty()) {
+      return false;
     }
-    remainingStepCount--;
-    scheduler.schedule(STEP_NANOS, this::runStep);
+    lastRound = status.getMessageWeight() == 0;
+    recipients.addAll(logIds);
+    roundNanos = Math.max(MIN_ROUND_NANOS, logIds.size() * MIN_STEP_NANOS);
+    stepNanos = roundNanos / logIds.size();
+    return true;
   }
 }

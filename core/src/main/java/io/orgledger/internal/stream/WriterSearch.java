@@ -21,7 +21,6 @@ final class WriterSearch {
   private final String zone;
   private final Queue<Candidate> candidates = new ArrayDeque<>();
   private @Nullable AttachRequest request;
-  private long sentNanos;
 
   WriterSearch(long logId, Scheduler scheduler, StreamPeers peers, String zone) {
     this.logId = logId;
@@ -54,10 +53,6 @@ final class WriterSearch {
     return reply.hasAttachment();
   }
 
-  long getNanosSinceRequest() {
-    return scheduler.getNanos() - sentNanos;
-  }
-
   private void askNextCandidate(int writesPerSecond) {
     request = null;
     Candidate candidate = candidates.poll();
@@ -71,9 +66,9 @@ final class WriterSearch {
             .setZone(zone)
             .setWritesPerSecond(writesPerSecond)
             .setRequiresGroup(candidate.requiresGroup())
+            .setRequiresSpareCpu(candidate.requiresSpareCpu())
             .build();
     request = sent;
-    sentNanos = scheduler.getNanos();
     peers.sendMessage(candidate.logId(), StreamMessage.newBuilder().setAttachRequest(sent));
     scheduler.schedule(
         REPLY_TIMEOUT_NANOS,

@@ -23,6 +23,9 @@ final class WriterSelector {
   /** A killed writer is sealed within this time. */
   private static final long UNREACHABLE_NANOS = SECONDS.toNanos(2);
 
+  /** In an overloaded fleet every member refuses. */
+  private static final int MAX_MOVE_CANDIDATE_COUNT = 48;
+
   private final long logId;
   private final Scheduler scheduler;
   private final StreamPeers peers;
@@ -33,8 +36,13 @@ final class WriterSelector {
    * A member to ask.
    *
    * @param requiresGroup whether it must refuse unless it has other attachments
+   * @param requiresSpareCpu whether it must refuse if it is busy
    */
-  record Candidate(long logId, boolean requiresGroup) {}
+  record Candidate(long logId, boolean requiresGroup, boolean requiresSpareCpu) {
+    Candidate requireSpareCpu() {
+      return new Candidate(logId, requiresGroup, /* requiresSpareCpu= */ true);
+    }
+  }
 
   private record Entry(WriterStatus status, long expiryNanos) {}
 
@@ -84,7 +92,10 @@ final class WriterSelector {
         .sorted(
             Comparator.comparing((WriterStatus status) -> status.getLogId() == logId)
                 .thenComparingDouble(status -> getLoad(status).computeUtilization(settings)))
-        .map(status -> new Candidate(status.getLogId(), /* requiresGroup= */ true))
+        .map(
+            status ->
+                new Candidate(
+                    status.getLogId(), /* requiresGroup= */ true, /* requiresSpareCpu= */ false))
         .toList();
   }
 
@@ -98,17 +109,26 @@ final class WriterSelector {
     return candidates;
   }
 
-  /** Returns the streams to which a log that is attached to {@code writerLogId} should move. */
+  /**
+   * Returns the writers to which a log should move from {@code writerLogId}: any other if that is
+   * busy, and a retained one if it is surplus or the log itself.
+   */
   List<Candidate> listBetterWriters(long writerLogId, GroupLoad load) {
     List<WriterStatus> groups = listGroups();
     boolean isSurplus =
         groups.subList(selectRetained(groups).size(), groups.size()).stream()
             .anyMatch(status -> status.getLogId() == writerLogId);
-    return isSurplus || writerLogId == logId
-        ? listRetainedWriters(load).stream()
-            .filter(candidate -> candidate.logId() != writerLogId)
-            .toList()
-        : List.of();
+    boolean isBusy =
+        groups.stream().anyMatch(status -> status.getLogId() == writerLogId && status.getBusy());
+    List<Candidate> candidates =
+        isBusy
+            ? listAllWriters(load)
+            : isSurplus || writerLogId == logId ? listRetainedWriters(load) : List.of();
+    return candidates.stream()
+        .filter(candidate -> candidate.logId() != writerLogId)
+        .limit(MAX_MOVE_CANDIDATE_COUNT)
+        .map(Candidate::requireSpareCpu)
+        .toList();
   }
 
   /**
@@ -127,18 +147,22 @@ final class WriterSelector {
             Comparator.comparing((Member member) -> member.state() != Member.State.JOINED)
                 .thenComparingLong(
                     member -> Text.computeHash(settings.zone() + "/" + member.name())))
-        .map(member -> new Candidate(member.logId(), /* requiresGroup= */ false))
+        .map(
+            member ->
+                new Candidate(
+                    member.logId(), /* requiresGroup= */ false, /* requiresSpareCpu= */ false))
         .toList();
   }
 
-  /** Returns the available writers that have attachments, oldest group first. */
+  /** Returns the available writers that have attachments, oldest group first and busy ones last. */
   private List<WriterStatus> listGroups() {
     entriesByLogId.values().removeIf(this::isExpired);
     return entriesByLogId.values().stream()
         .map(Entry::status)
-        .filter(status -> status.getAttachmentCount() > 0 && isAvailable(status.getLogId()))
+        .filter(status -> status.getMessageWeight() > 0 && isAvailable(status.getLogId()))
         .sorted(
-            Comparator.comparingLong(WriterStatus::getStartMillis)
+            Comparator.comparing(WriterStatus::getBusy)
+                .thenComparingLong(WriterStatus::getStartMillis)
                 .thenComparingLong(WriterStatus::getLogId))
         .toList();
   }
@@ -155,6 +179,6 @@ final class WriterSelector {
   }
 
   private static GroupLoad getLoad(WriterStatus status) {
-    return new GroupLoad(status.getWritesPerSecond(), status.getAttachmentCount());
+    return new GroupLoad(status.getWritesPerSecond(), status.getMessageWeight());
   }
 }

@@ -177,7 +177,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     if (connection.send(message, isBulk(message) ? findResendKey(message) : null)) {
       sentCounter.increment();
       sentByteCounter.add(message.getSerializedSize());
-      if (isPingOrAck(message)) {
+      if (Network.isUrgent(message)) {
         connection.flush();
       }
     } else {
@@ -257,11 +257,6 @@ public final class TcpNetwork implements Network, AutoCloseable {
         .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
     peerKeys.close();
-  }
-
-  /** These show that a replica is alive, so they must not wait for its backlog. */
-  private static boolean isPingOrAck(PeerMessage message) {
-    return message.hasPing() || message.hasAck();
   }
 
   private static SslContext createTlsContext(EventLoop loop, String address, TlsSettings tls) {
@@ -353,7 +348,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
     @Override
     public boolean isUrgent(PeerMessage message) {
-      return isPingOrAck(message);
+      return Network.isUrgent(message) && !isBulk(message);
     }
 
     @Override

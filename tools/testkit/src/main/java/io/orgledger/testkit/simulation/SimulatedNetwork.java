@@ -253,7 +253,7 @@ public final class SimulatedNetwork {
             .getEndpoint()
             .notifyListener(
                 computeCost(target, message, connects),
-                /* urgent= */ message.hasPing() || message.hasAck(),
+                Network.isUrgent(message),
                 receiver -> receiver.onMessage(message));
       }
     }

@@ -237,9 +237,12 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    return new Timer(
-        Math.min(delayNanos, Long.MAX_VALUE / 2) + getLeadNanos() + world.sampleTaskDelayNanos(),
-        task);
+    return new Timer(delayNanos, /* urgent= */ false, task);
+  }
+
+  @Override
+  public Cancellable scheduleUrgently(long delayNanos, Runnable task) {
+    return new Timer(delayNanos, /* urgent= */ true, task);
   }
 
   /** Runs {@code task} once the process has spent {@code costNanos} on reading an input. */
@@ -283,8 +286,14 @@ public final class SimulatedProcess implements Scheduler {
     private final Cancellable event;
     private boolean cancelled;
 
-    Timer(long delayNanos, Runnable task) {
-      event = world.schedule(delayNanos, () -> runTask(() -> runUnlessCancelled(task)));
+    Timer(long delayNanos, boolean urgent, Runnable task) {
+      Runnable expiry = () -> runUnlessCancelled(task);
+      event =
+          world.schedule(
+              Math.min(delayNanos, Long.MAX_VALUE / 2)
+                  + getLeadNanos()
+                  + world.sampleTaskDelayNanos(),
+              urgent ? () -> receiveInput(0, urgent, expiry) : () -> runTask(expiry));
     }
 
     private void runUnlessCancelled(Runnable task) {

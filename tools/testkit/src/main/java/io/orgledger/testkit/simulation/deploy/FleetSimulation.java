@@ -207,6 +207,11 @@ public final class FleetSimulation {
     fleet.getLiveReplicas().forEach(replica -> replica.getProcess().setContention(factor));
   }
 
+  /** Like {@link #setContention}, for the replicas that write a stream now. */
+  public void setWriterContention(double factor) {
+    fleet.getStreamWriters().forEach(replica -> replica.getProcess().setContention(factor));
+  }
+
   /** Multiplies the CPU costs on all machines so far by {@code factor}. */
   public void setSlowdown(double factor) {
     fleet.scaleMachines(factor);

@@ -45,6 +45,9 @@ class StorageScenarioTest {
 
   @Test
   void deletesNoRunWhileCommitFails() {
+    // A stream would save the write that the failing root must lack.
+    Scenario scenario = new Scenario(ClusterSettings.TINY.withoutAttachments());
+    SimulatedReplica a = scenario.startReplica("a");
     for (int count = 1; count <= 10; count++) {
       scenario.injectFault(Scenario.matchCommits(a), Integer.MAX_VALUE, StoreFault.FAIL);
       Call write = scenario.submitWrite(a);

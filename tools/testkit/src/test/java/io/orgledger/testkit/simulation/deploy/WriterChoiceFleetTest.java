@@ -62,16 +62,29 @@ class WriterChoiceFleetTest {
     assertThat(busy.writes().getAllWrites().getPercentileMillis(99)).isLessThan(85);
   }
 
-  /** A holder commits a root every 2 s, and at least one more for each change of its writer. */
+  @Test
+  void movesGroupAwayFromWriterThatItSaturates() {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 16, /* writesPerSecond= */ 100);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+
+    simulation.setWriterContention(10);
+    simulation.runSteadyLoad(Duration.ofSeconds(6));
+    Phase moved = simulation.runSteadyLoad(Duration.ofSeconds(5));
+
+    assertThat(simulation.countStreams()).isEqualTo(1);
+    simulation.finish();
+    assertThat(moved.writes().getAllWrites().getPercentileMillis(99)).isLessThan(110);
+  }
+
   private static void assertStreamCountSettles(FleetSimulation simulation, int expectedCount) {
     simulation.runSteadyLoad(Duration.ofSeconds(4));
     assertThat(simulation.countStreams()).isEqualTo(expectedCount);
-    long startRootCount = simulation.sumMetric(ROOT_COUNT);
+    long grantCount = simulation.sumMetric("stream_grants_total");
 
     simulation.runSteadyLoad(Duration.ofSeconds(4));
 
     assertThat(simulation.countStreams()).isEqualTo(expectedCount);
-    assertThat(simulation.sumMetric(ROOT_COUNT) - startRootCount).isLessThanOrEqualTo(2 * 12 + 2);
+    assertThat(simulation.sumMetric("stream_grants_total")).isPositive().isEqualTo(grantCount);
   }
 
   private static FleetSimulation startFleet(int replicaCount, int writesPerSecond) {

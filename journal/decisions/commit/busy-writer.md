@@ -1,0 +1,34 @@
+# A stream writer on a busy thread
+
+## Problem
+
+The writer shares its replica's protocol thread. On a reference machine a packet costs 180 µs, so a group of 27 holders takes half of the writer's one core, beside a third for its own keys.
+The simulated fleet of 100 had a p99 of 133 to 139 ms. A writer with two thirds of a core took its group of 22 to 170 to 650 ms, with constant fallbacks to roots.
+
+## Options
+
+Simulated: one group at 375 writes/s per replica on reference machines, seeds 1 to 3, p99 in ms of all writes. The seed draws the writer's machine.
+
+| Option | Whole core | Two thirds of a core | Kept |
+| --- | --- | --- | --- |
+| 22 holders that send 4 ms before the tick | 124; 115; 108 | | |
+| The writer adapts each holder's lead until 2% of its batches miss their put | 118; 110; 101 | | No: the next row gains as much |
+| A lead of 8 ms, with the put at the last arrival | 120; 107; 103 | | |
+| A lead of 0.4 intervals, without a measured round trip | 124; 111; 108 | 648; 264; 172 | Yes |
+| The same with 26 holders | 139; 124; 103 | | |
+| The same with 17 holders | 113; 103; 97 | | Groups are bounded by their messages: 18 to 22 busy holders |
+| 22 holders; stream messages and the put's timer overtake queued tasks | 115; 111; 97 | 629; 220; 109 | Yes |
+| **Also, holders leave a writer with a lasting backlog** (seeds 1, 2, 4) | 101; 111; 105 | 96; 114; 101 | Yes |
+| For comparison, a writer whose whole process costs no CPU | 88; 113; 89 | | |
+
+**A thread of its own was not built.** The last row bounds its gain on a second core. On one core it adds no CPU, and gives only the precedence that urgent messages already give, which does not save a saturated writer.
+With up to two processors the protocol thread also reads the sockets, so the thread would need its own peer connections with their handshakes and relays, a store client, and the upload gate of rule 21.
+It would not help against a collector's pause either. What it would still gain is the wait for one running event, or for a slice of up to 20 ms.
+
+## The backlog
+
+A replica samples its timers' lateness ten times a second, and is busy if 40% of the recent samples are over 4 ms late. With 8 ms the move came one 3 s period later, and a slow writer with a whole core kept its group at 115 ms.
+A busy writer keeps serving. Its holders move only to a member that is not busy, so an overloaded fleet stays as it is, and they ask with a growing backoff.
+
+My first version announced only the present backlog. A writer lost it with the first holders that left, the others stayed, and its stream was retained as the oldest while it refused all merges:
+22 replicas ended with three streams. A writer now counts as busy for five minutes, and a busy stream is the first to dissolve.
