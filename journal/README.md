@@ -95,10 +95,12 @@ The journal records why the system is as it is: each problem, the options with t
 | [creation-marker](decisions/ownership/creation-marker.md) | A creation marker tells a deleted head from a new key | Current |
 | [deleted-head](decisions/ownership/deleted-head.md) | A deleted head is an error, not a new key | Superseded by [creation-marker](decisions/ownership/creation-marker.md) once all keys are marked |
 | [deploy-latency](decisions/ownership/deploy-latency.md) | The pace of moves on one-core machines | Current |
+| [fleet-restart](decisions/ownership/fleet-restart.md) | A restart of the whole fleet | Current |
 | [graceful-stop](decisions/ownership/graceful-stop.md) | A stop that fails no HTTP request | Current |
 | [handoff](decisions/ownership/handoff.md) | CPU, not the protocol, limits a handoff on one core | Its pacing is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
 | [held-key-memory](decisions/ownership/held-key-memory.md) | The bound on held keys | Current |
 | [key-unloading](decisions/ownership/key-unloading.md) | A state is unloaded without a checkpoint | Current |
+| [mass-failure](decisions/ownership/mass-failure.md) | The loss of a third of the fleet, with commit streams | Current |
 | [rendezvous-hashing](decisions/ownership/rendezvous-hashing.md) | Rendezvous hashing for each key | Current |
 | [takeover-prefetch](decisions/ownership/takeover-prefetch.md) | Takeovers prefetch during the seal wait | Current |
 | [transfer-scheduler](decisions/ownership/transfer-scheduler.md) | Member states, and one scheduler for all moves | Current |

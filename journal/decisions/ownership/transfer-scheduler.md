@@ -114,7 +114,7 @@ So the code is not smaller: constructors that list their collaborators took what
   without a proposal; an early guess costs a hop and a head read for each remaining key.
 - **A listing gives `STANDBY`.** A marker object could have carried the state, at a put and a delete for each start. In exchange, a new replica must hear from a peer
   before it is ready, and a fleet that starts cold waits 1 s for that.
-- **A cold start is "no more have joined than are starting".** It needs no message and no timer. Of replicas that start together, at least half skip the standby; the rest join as usual.
+- **A cold start is "no more have joined than are starting".** It needs no message and no timer. Of replicas that start together, at least half skip the standby; the rest join as usual. [Sealed logs now count too](fleet-restart.md).
 - **A drain ends in `LEAVING`.** Otherwise every first attempt for its keys would still go to it when it exits.
 
 ## Wrong guesses
