@@ -31,6 +31,10 @@ public final class S3Server implements Closeable {
   private static final int LARGE_READ_THREAD_COUNT = 4;
 
   private final Storage storage;
+
+  /** A busy loop accepts few connections in each turn, so their first requests would time out. */
+  private final EventLoopGroup acceptor;
+
   private final EventLoopGroup eventLoops;
   private final ChannelGroup channels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
@@ -41,11 +45,8 @@ public final class S3Server implements Closeable {
 
   public S3Server(ServerOptions options, Storage storage) throws IOException {
     this.storage = storage;
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            options.threadCount(),
-            new DefaultThreadFactory("emulator-http"),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    acceptor = createEventLoops(1, "emulator-accept");
+    eventLoops = createEventLoops(options.threadCount(), "emulator-http");
     ChannelFuture bound = createBootstrap(options).bind(options.address()).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       close();
@@ -55,6 +56,13 @@ public final class S3Server implements Closeable {
     }
     channels.add(bound.channel());
     address = (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  private static EventLoopGroup createEventLoops(int threadCount, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(name),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   private ServerBootstrap createBootstrap(ServerOptions options) {
@@ -71,7 +79,7 @@ public final class S3Server implements Closeable {
             counters,
             new AdminApi(storage, settings, faults, counters));
     return new ServerBootstrap()
-        .group(eventLoops)
+        .group(acceptor, eventLoops)
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -103,6 +111,7 @@ public final class S3Server implements Closeable {
       // The event loops outlive the storage, because its last commits complete on them.
       storage.close();
     } finally {
+      acceptor.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
       eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
       largeReadExecutor.shutdown();
     }
