@@ -80,6 +80,7 @@ three clocks and expire by the earliest. Nothing else reads that object now, and
 
 - **Every use takes the start.** Delays did too in the first draft. A host that stepped back 10 minutes would then restart a delay, and its correction fire the timer early.
 - **Checking both ends of the interval suffices for a timestamp.** A seed of another branch rejected a current event for good, and was not replayed. With the host 50 days behind and the store 50 days ahead, that is what the check at both ends does.
+- **The ledger's own tolerance could stay at one minute.** It discards a collection's first attempt time that lies in the future. A settlement on a holder whose store was 3 minutes behind therefore lost that time, and the next `collect` was rejected with `confirmation_required` (2 of about 1,000 seeds). The tolerance now exceeds the default skew bound; `CollectionClockSkewTest` has both sides.
 - **The store's last date could serve as the start during an outage**, with no extrapolation. On paper, correct clocks would then store times that are minutes early.
 
 **Tests.** `TimeSourceTest`, `ClockStepTest`, `ClockStepScenarioTest`, `StartupClockTest`, `ClusterClockTest`, and the mutants `clocks/`.

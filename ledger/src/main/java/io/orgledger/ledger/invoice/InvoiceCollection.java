@@ -40,7 +40,11 @@ final class InvoiceCollection {
   /** The code in the {@code last_error} of a delivery whose "paid" was not accepted. */
   private static final String AMOUNT_MISMATCH = "amount_mismatch";
 
-  private static final Duration MAX_CLOCK_OFFSET = Duration.ofMinutes(1);
+  /**
+   * Exceeds the default maximum clock skew of 15 minutes, by which a transaction's time may be
+   * behind. The deduplication window leaves four hours for such an error.
+   */
+  private static final Duration MAX_CLOCK_OFFSET = Duration.ofMinutes(16);
 
   static final Outbox<Webhook, CollectionAnswer> OUTBOX =
       Outbox.of(
