@@ -37,6 +37,20 @@ The last row had 2 s of load after the fault and the others 3 or 4 s, and the nu
 - **The ranks alone made it worse at 16 replicas.** They give a whole run of dead members to one sealer, which in seed 2 scanned one stream four times. They pay off with the shared requests, and in a large fleet.
 - **The wider sample.** A seal after a refusal needs half of the monitor's eight peers to answer. With a third lost, one monitor in six fails that by calculation. It now also asks its next 32 members.
 
+## A store thread with two processors
+
+With only the first change, the one-machine run gave 1.8 s, and 0.87 s for the survivors' own keys, so their protocol threads were saturated. Those replicas see two processors, and the protocol thread then also did the store's I/O.
+The store now has its own thread from two processors on. That adds a thread switch to each store request, of which a steady replica has few.
+
+Real processes: two replicas on four cores with the emulator and the generator, one killed, 3,000 keys, alternately, while the machine was busy. First-second p99 in ms:
+
+| Writes a second | One thread | With a store thread |
+| --- | --- | --- |
+| 1,500; the killed replica was not chosen by its role | 573; 573 | 684; 406 |
+| 3,000; the writer was killed | 1,131 | 913 |
+
+Three pairs with one loss are weak evidence. The replicas' CPU for each write was 11% lower in one pair, and 16% and 20% higher in the others, in periods that consist mostly of the failover.
+
 ## Rejected
 
 | Option | p99, against 1.17; 0.88; 1.16; 1.11 | Why not |

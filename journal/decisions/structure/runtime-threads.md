@@ -21,7 +21,7 @@ The cost of the extra hops on one core was not measured.
 ## Choice
 
 The same code runs both ways: the adapters post to a store context and a network context, which are
-the protocol thread itself with up to two processors. Submissions from other threads share one
+the protocol thread itself with one processor. With two, [only the store has its own thread](../ownership/mass-failure.md#a-store-thread-with-two-processors). Submissions from other threads share one
 wake-up, and so do the sends of one loop turn.
 
 Netty empties its task queue before it polls, so a task that resubmits itself would starve I/O. The

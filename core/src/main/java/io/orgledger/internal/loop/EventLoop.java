@@ -27,15 +27,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The protocol thread of one replica, reader or client, and the threads that do its I/O.
  *
- * <p>With up to two processors the protocol thread also does the I/O, since a second thread would
- * only add context switches. With more, the store and the network have a thread each, which takes
- * signing, TLS, encoding and system calls off the protocol thread.
+ * <p>With one processor the protocol thread also does the I/O, since a second thread would only add
+ * context switches. A second processor gives the store a thread, which takes signing, TLS and
+ * system calls off the protocol thread while a failover saturates it. A third gives the network one
+ * too.
  *
  * <p>Queued tasks run in batches. A long batch is interrupted for I/O and for urgent tasks, so that
  * an overloaded replica does not look dead. Timers wait for its end, and so measure the backlog.
  */
 public final class EventLoop implements Scheduler, Executor, AutoCloseable {
-  private static final int MAX_SINGLE_THREAD_PROCESSOR_COUNT = 2;
+  private static final int MAX_THREAD_COUNT = 3;
 
   static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
@@ -74,17 +75,19 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
    * exception that escaped from an event; no event runs after it.
    */
   public EventLoop(Consumer<Throwable> onFatalError) {
-    this(
-        onFatalError,
-        Runtime.getRuntime().availableProcessors() > MAX_SINGLE_THREAD_PROCESSOR_COUNT);
+    this(onFatalError, Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
   }
 
   /** Starts the threads; without {@code separateIoThreads} there is only the protocol thread. */
   public EventLoop(Consumer<Throwable> onFatalError, boolean separateIoThreads) {
+    this(onFatalError, separateIoThreads ? MAX_THREAD_COUNT : 1);
+  }
+
+  private EventLoop(Consumer<Throwable> onFatalError, int threadCount) {
     this.onFatalError = onFatalError;
     VertxOptions options =
         new VertxOptions()
-            .setEventLoopPoolSize(separateIoThreads ? 3 : 1)
+            .setEventLoopPoolSize(threadCount)
             .setWorkerPoolSize(2)
             .setPreferNativeTransport(true)
             .setFileSystemOptions(
@@ -92,7 +95,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
     vertx = (VertxInternal) Vertx.vertx(options);
-    // Contexts take the event loops of the pool in turn.
+    // Contexts take the event loops of the pool in turn, so of two the network gets the first.
     protocolExecutor = vertx.createEventLoopContext().nettyEventLoop();
     storeContext = vertx.createEventLoopContext();
     networkContext = vertx.createEventLoopContext();
