@@ -10,6 +10,7 @@ import io.orgledger.internal.peer.Throttle;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -88,8 +89,10 @@ final class MemberDirectory {
 
   private void swapGeneration(
       long logId, long generation, @Nullable String etag, Consumer<Member> callback) {
+    boolean isLevel3 = storeClient.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
     Member member =
-        new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY);
+        new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY)
+            .withStartMillis(isLevel3 ? scheduler.getWallMillis() : 0);
     storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
         ObjectFormat.GENERATION.encode(createRecord(member)),

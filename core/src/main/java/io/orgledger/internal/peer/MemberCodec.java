@@ -18,6 +18,7 @@ public final class MemberCodec {
         .setName(member.name())
         .setGeneration(member.generation())
         .setAddress(member.address())
+        .setStartMillis(member.startMillis())
         .setState(MemberRecord.State.valueOf(member.state().name()))
         .build();
   }
@@ -26,11 +27,12 @@ public final class MemberCodec {
   public static Member fromRecord(MemberRecord record) {
     boolean isKnownState = record.getState() != MemberRecord.State.UNRECOGNIZED;
     return new Member(
-        record.getLogId(),
-        record.getName(),
-        record.getGeneration(),
-        record.getAddress(),
-        isKnownState ? Member.State.valueOf(record.getState().name()) : Member.State.STANDBY);
+            record.getLogId(),
+            record.getName(),
+            record.getGeneration(),
+            record.getAddress(),
+            isKnownState ? Member.State.valueOf(record.getState().name()) : Member.State.STANDBY)
+        .withStartMillis(record.getStartMillis());
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */

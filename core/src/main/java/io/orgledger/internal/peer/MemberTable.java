@@ -75,7 +75,12 @@ public final class MemberTable {
     if (known != null) {
       Member identity = known.name().isEmpty() ? fact : known;
       merged = identity.withState(fact.isLaterThan(known) ? fact.state() : known.state());
-      if (merged.equals(known)) {
+      boolean isChanged = !merged.equals(known);
+      merged = merged.withStartMillis(Math.max(known.startMillis(), fact.startMillis()));
+      if (!isChanged) {
+        // A listing lacks the start time. Listeners get it with the member's next state.
+        members.replace(logId, merged);
+        ring.replace(logId, merged);
         return;
       }
       digest ^= hashState(known);

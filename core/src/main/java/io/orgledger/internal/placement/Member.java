@@ -1,7 +1,11 @@
 package io.orgledger.internal.placement;
 
-/** One incarnation of a replica, and the log that it writes. */
-public record Member(MemberId id, long logId, String address, State state) {
+/**
+ * One incarnation of a replica, and the log that it writes.
+ *
+ * @param startMillis when the log began to join, by its replica's clock; 0 if that is unknown
+ */
+public record Member(MemberId id, long logId, String address, State state, long startMillis) {
   /** A log only advances in this order, so views merge by taking the later state. */
   public enum State {
     /** It has just started, and forwards requests while it compiles and connects. */
@@ -20,7 +24,7 @@ public record Member(MemberId id, long logId, String address, State state) {
 
   /** Takes the fields in the order of a stored member record. */
   public Member(long logId, String name, long generation, String address, State state) {
-    this(new MemberId(name, generation), logId, address, state);
+    this(new MemberId(name, generation), logId, address, state, /* startMillis= */ 0);
   }
 
   public String name() {
@@ -42,6 +46,10 @@ public record Member(MemberId id, long logId, String address, State state) {
   }
 
   public Member withState(State newState) {
-    return new Member(id, logId, address, newState);
+    return new Member(id, logId, address, newState, startMillis);
+  }
+
+  public Member withStartMillis(long newStartMillis) {
+    return new Member(id, logId, address, state, newStartMillis);
   }
 }

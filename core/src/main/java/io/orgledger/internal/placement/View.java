@@ -25,6 +25,9 @@ public final class View {
    */
   private static final int MAX_ROUTE_RANK = 2;
 
+  /** Members that start within this time may become targets in either order. */
+  private static final long MIN_START_GAP_MILLIS = 2000;
+
   public static final View EMPTY = new View(List.of());
 
   private final List<Member> members;
@@ -71,22 +74,49 @@ public final class View {
   }
 
   /**
-   * Returns the member that gets a request's first attempt: the best joined one. Joining and
-   * draining members, whose cores are the busiest, then get only the requests that it cannot serve.
+   * Returns the member that gets a request's first attempt: the best joined one that may have
+   * received the key. Joining and draining members, whose cores are the busiest, then get only the
+   * requests that it cannot serve.
    */
   public @Nullable Member findRoute(long keyHash) {
     Member route = holders.findPreferredOwner(keyHash);
-    for (int rank = 0; rank < MAX_ROUTE_RANK; rank++) {
-      Member lower =
-          route == null || route.state() == Member.State.JOINED
-              ? null
-              : holders.findNextLower(keyHash, route.name());
+    if (route == null) {
+      return findTarget(keyHash);
+    }
+    Member lower = route;
+    for (int rank = 0; rank < MAX_ROUTE_RANK && route.state() != Member.State.JOINED; rank++) {
+      lower = holders.findNextLower(keyHash, lower.name());
       if (lower == null) {
         break;
       }
-      route = lower;
+      route = hasNeverBeenTarget(keyHash, lower) ? route : lower;
     }
-    return route != null ? route : findTarget(keyHash);
+    return route;
+  }
+
+  /**
+   * Returns whether a target with a higher score has run since before {@code member} started. In a
+   * quick deploy most members are joining, and this saves about one hop for each request
+   * (journal/decisions/ownership/quick-deploy-routing.md).
+   */
+  private boolean hasNeverBeenTarget(long keyHash, Member member) {
+    for (Member higher = placement.findNextHigher(keyHash, member.name());
+        higher != null;
+        higher = placement.findNextHigher(keyHash, higher.name())) {
+      if (higher.startMillis() != 0
+          && higher.startMillis() + MIN_START_GAP_MILLIS <= member.startMillis()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the next member above {@code member} that may have received the key. */
+  private @Nullable Member findHigherHolder(long keyHash, Member member) {
+    Member higher = holders.findNextHigher(keyHash, member.name());
+    return higher != null && hasNeverBeenTarget(keyHash, higher)
+        ? findHigherHolder(keyHash, higher)
+        : higher;
   }
 
   /**
@@ -101,10 +131,10 @@ public final class View {
       return findTarget(keyHash);
     }
     if (mayHoldKeys(self) && !Placement.outranks(keyHash, next.name(), self.name())) {
-      next = holders.findNextHigher(keyHash, self.name());
+      next = findHigherHolder(keyHash, self);
     }
     if (next != null && next.logId() == senderLogId) {
-      next = holders.findNextHigher(keyHash, next.name());
+      next = findHigherHolder(keyHash, next);
     }
     return next != null ? next : findTarget(keyHash);
   }

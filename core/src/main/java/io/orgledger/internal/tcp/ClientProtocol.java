@@ -39,11 +39,12 @@ public final class ClientProtocol {
         .map(
             entry ->
                 new Member(
-                    entry.getLogId(),
-                    entry.getName(),
-                    entry.getGeneration(),
-                    entry.getAddress(),
-                    Member.State.values()[entry.getState()]))
+                        entry.getLogId(),
+                        entry.getName(),
+                        entry.getGeneration(),
+                        entry.getAddress(),
+                        Member.State.values()[entry.getState()])
+                    .withStartMillis(entry.getStartMillis()))
         .toList();
   }
 
@@ -56,6 +57,7 @@ public final class ClientProtocol {
               .setName(member.name())
               .setGeneration(member.generation())
               .setAddress(member.address())
+              .setStartMillis(member.startMillis())
               .setState(member.state().ordinal()));
     }
     return builder.build();

@@ -135,15 +135,26 @@ class ViewTest {
     "DRAINING JOINING JOINED JOINED, 2 1 0 1",
     "STANDBY DRAINING LEAVING JOINED, 3 1 3",
     "JOINING JOINING JOINING JOINED, 2 1 0",
-    "STANDBY DRAINING LEAVING LEAVING, 1 0"
+    "STANDBY DRAINING LEAVING LEAVING, 1 0",
+    "JOINING:10 JOINING:20 JOINING:30 JOINING:40, 0",
+    "JOINING:20 JOINING:10 JOINING:30 JOINING:40, 1 0",
+    "JOINING:20 JOINING:30 JOINING:10 JOINING:40, 2 0",
+    "JOINING:20 JOINED:30 JOINED:10 JOINED:10, 2 0",
+    "JOINING:30 JOINING:20 JOINING:10 JOINING:40, 2 1 0",
+    "JOINING:10 JOINING:11 JOINING:30 JOINING:40, 1 0",
+    "JOINING JOINING:20 JOINING JOINING:40, 2 1 0",
+    "DRAINING:10 JOINING:20 JOINING:30 JOINING:40, 1 0 1"
   })
   void visitsPossibleHoldersOfKeyAndEndsAtTarget(String statesByRank, String expectedRanks) {
     long keyHash = 7;
     Placement placement = new View(createMembers(4)).getPlacement();
     List<Member> members = new ArrayList<>();
     for (Member member : placement.getMembers()) {
-      String state = statesByRank.split(" ", -1)[placement.getRank(keyHash, member.name())];
-      members.add(member.withState(Member.State.valueOf(state)));
+      // A state may be followed by the member's start time in seconds.
+      String[] fields =
+          statesByRank.split(" ", -1)[placement.getRank(keyHash, member.name())].split(":", -1);
+      long startMillis = fields.length > 1 ? 1000 * Long.parseLong(fields[1]) : 0;
+      members.add(member.withState(Member.State.valueOf(fields[0])).withStartMillis(startMillis));
     }
     View view = new View(members);
 

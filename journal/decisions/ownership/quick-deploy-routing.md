@@ -1,0 +1,35 @@
+# Routing in a deploy that outruns its joins
+
+## Problem
+
+With 16 replicas on one machine, 15,000 writes/s and a restart every 4 s, the fleet's p99 was 85 ms at first and grew with each restart to 200 to 360 ms
+(2622205e, one run). The run counted 158,188 moves by drains and none by joins.
+
+A drain takes 13 s, so three always run. Their deadlines use each successor's whole pace, and joins get none. Restarted replicas receive their keys through later drains,
+and stay `joining` until the deploy ends. After one pass no member is joined, so each first attempt started at the key's third member and climbed from there.
+A replica's event loops spent 0.27 to 0.5 ms on each request in its first 20 s, so the hops were a large part of the machine's load.
+
+## Options
+
+| Option | Forwards for each write at the peak | Cost |
+| --- | --- | --- |
+| Start at the third member | 1.57 (simulated) | |
+| Give joins a share of the pace | About 0.75 (estimated) | 26% more moves (calculated), on cores that are already over the pacer's target |
+| End a stalled join | 0 for moved keys | A head read and a forward for the others, about half of all |
+| Descend from the best member | About 0.6 (estimated) | A new joiner forwards its whole share; earlier releases and clients climb |
+| **Skip members that have never been the key's target** | 0.81 (simulated) | A start time in the member record |
+
+A member receives a key only as its target. If a target with a higher score has run since before the member started, the member has never been that target.
+The start times come from different clocks and precede the standby, so they must differ by 2 s. A wrong skip costs a head read at the target, like any holder below the third member.
+The previous release would drop the field, so it is 0 below feature level 3, and routing is then unchanged.
+
+## Result
+
+`simulate --deploy 16 --seed 1 --restarts 20 --restart-interval 4s --keys-per-replica 1000`, once each, with Java clients and one-core machines:
+
+| | Forwards for each write at the peak | Writes with two or more | p50 | p99 | Slowest |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.57 | 65% | 66 ms | 301 ms | 1.6 s |
+| After | 0.81 | 20% | 62 ms | 313 ms | 1.1 s |
+
+The median joiner's core fell from about 75% to 50% busy. **The simulated p99 did not move**, so the hops are not its cause there.
