@@ -26,7 +26,8 @@ once in 33 days with 32 bits, and happens once in 23 years with 40. Dropping the
 **What remains of the head's past rounds.** Older records have no round, so the table stays. A head says whether its round started at level 3, and a takeover adds only the other rounds.
 The table of a key therefore stops changing, and is empty for a new key. An import counts as such a round, so that an imported id without a round keeps one answer.
 
-**Cost at level 2.** There the tag is only in the holder's buffer. A resend that follows the flush of its id, or the unload of its key, is a `duplicate`, which the deleted set prevented for 600,000 writes. This lasts for a rolling upgrade.
+**Level 2.** There the tag is only in the holder's buffer. Deleting `AppliedSubmissions` made a resend a `duplicate` after a flush or an unload, which 0.2.0 answers `saved`, and an upgraded cluster stays at level 2 for a day.
+So that set remains, and is empty at level 3. A write enters it once it is saved, since a takeover can discard the writes that it has run for its head.
 
 ## Measurements
 

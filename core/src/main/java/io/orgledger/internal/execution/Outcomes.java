@@ -19,10 +19,18 @@ final class Outcomes {
   private Outcomes() {}
 
   static Outcome createWriteAnswer(Response.Builder response, ByteString result, boolean rejected) {
+    return createWriteAnswer(response, result, rejected, /* afterSave= */ null);
+  }
+
+  static Outcome createWriteAnswer(
+      Response.Builder response,
+      ByteString result,
+      boolean rejected,
+      @Nullable Runnable afterSave) {
     return new Completed(
         (rejected ? SavedRejections.setError(response, result) : response.setResult(result))
             .build(),
-        null);
+        afterSave);
   }
 
   static Outcome createAnswer(Status status, long round, long version, ByteString result) {

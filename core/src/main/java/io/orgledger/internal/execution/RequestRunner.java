@@ -27,11 +27,15 @@ import java.util.Set;
  * has saved.
  */
 final class RequestRunner {
+  private static final int SUBMISSIONS_HEAP_DIVISOR = 64;
+
   private final TimeSource timeSource;
   private final ClusterStatus cluster;
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
   private final RenamedCommands renamedCommands;
+  private final AppliedSubmissions submissions =
+      new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
 
   private record Trial(boolean hasReadTime, boolean isRejected) {}
 
@@ -94,6 +98,9 @@ final class RequestRunner {
     if (lookup instanceof RequestLookup.Duplicate duplicate) {
       long version = duplicate.version();
       Response.Builder response = Outcomes.newDuplicateResponse(round, duplicate);
+      if (duplicate.round() == 0 && submissions.contains(request.getSubmissionId(), version)) {
+        response.setSameSubmission(true);
+      }
       boolean hasNoResult =
           request.getDiscardsResult() || (matchesAnyHash && duplicate.result().isEmpty());
       if (hasNoResult && !duplicate.rejected()) {
@@ -226,8 +233,14 @@ final class RequestRunner {
       return Outcomes.PAGE_MISS;
     }
 
+    long submissionId = request.getSubmissionId();
+    long version = state.getVersion();
+    // Until the write is saved, its tag is in the buffer, and a takeover may still discard it.
     return Outcomes.createWriteAnswer(
-        Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()), result, rejected);
+        Outcomes.newResponse(Status.STATUS_SAVED, round, version),
+        result,
+        rejected,
+        storedRound == 0 ? () -> submissions.add(submissionId, version) : null);
   }
 
   /** Runs the command without applying it. After a page miss, both results are false. */

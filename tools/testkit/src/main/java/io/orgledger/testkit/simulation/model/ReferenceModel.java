@@ -151,7 +151,9 @@ public final class ReferenceModel {
     long savedRound = audit.getSavedRound(key, observation.version());
     boolean isLevel2Write = level2ActionIds.contains(action.id());
     check(
-        !isDuplicate || !action.equals(applied) || isLevel2Write,
+        !isDuplicate
+            || !action.equals(applied)
+            || (isLevel2Write && audit.getHead(key).getRound() > savedRound),
         "first submission: key=%s: %s is a duplicate of itself",
         key,
         action);

@@ -94,6 +94,26 @@ class CompleteIdScenarioTest {
     assertThat(scenario.waitForResponse(first).getStatus()).isEqualTo(Status.STATUS_SAVED);
   }
 
+  @Test
+  void holderAnswersResendAsSavedAfterFlushAtLevel2() {
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.saveWrites(b, 1);
+    setAnswersDropped(true);
+    Call first = scenario.submitWrite(b);
+    scenario.waitUntil(() -> scenario.audit.getSavedVersion(KEY) == 2);
+    for (int count = 0; count < 200; count++) {
+      scenario.submitWrite(a);
+    }
+    scenario.waitUntil(() -> scenario.getHead().getSnapshot().getIdRunsCount() > 0);
+
+    setAnswersDropped(false);
+
+    assertThat(first.isDone()).isFalse();
+    assertThat(scenario.waitForResponse(first).getStatus()).isEqualTo(Status.STATUS_SAVED);
+  }
+
   private void setAnswersDropped(boolean isDropped) {
     scenario
         .world
