@@ -24,6 +24,18 @@ Its cost grows with the invoices of pending runs. My first version searched the 
 
 **Found by the tests.** The model test found, at seed 287, that the time of a claimed due run was accepted again, since the new schedule gave that time another period. An existing test found that a recreated invoice must also find a due run through a former schedule.
 
+**Compared with 0.2.0.** A differential test ran 14 random steps on one state with the real classes of both releases, and counted the seeds in which 0.2.0 and level 3 agree, but derived claims do not.
+Edits that keep the number of runs a day gave none. With other edits, of 1,000 seeds each for mixed holders, level 2 and an upgrade:
+
+| Change, cumulative | Seeds |
+| --- | --- |
+| None | 6, 20, 5. Mostly a run was not billed |
+| Schedules older than the invoice match only at the same time | 3, 12, 3. Dropping those schedules instead billed runs twice after an edit back |
+| A corresponding time names no due run of another schedule; an edit reserves a period only for an invoice without a period id; a claim that starts without a run gets its former positions, also at level 3 | 1, 4, 1 |
+| The earliest matching run is taken | 1, 3, 1 |
+
+Three of the five refuse a caller's second invoice for a day with 409. One omits a run and one bills an additional run, each after at least four edits of which two change the number of runs a day. The stored job does not say when an invoice was created, so the derivation cannot be exact.
+
 **What remains.** After an undone schedule the runs still have other periods, so a restore must recreate their invoices. Below level 3 the model test leaves out unrelated schedules, so only `RunClaimTest` and the example above cover them there.
 
 **Test.** `RunClaimPropertyTest` (300 seeds of 40 steps at each of three upgrade times), `RunClaimTest`, `JobUndoTest`

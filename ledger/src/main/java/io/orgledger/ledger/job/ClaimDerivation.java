@@ -17,6 +17,7 @@ import io.orgledger.ledger.storage.EntryNames;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the claims of a job that has none stored, from the ids and period ids of its invoices:
@@ -91,17 +93,16 @@ final class ClaimDerivation {
     if (periods.isEmpty()) {
       return Optional.empty();
     }
+    Instant idTime = parseTime(invoice.getId()).orElse(null);
     List<RunPosition> positions = new ArrayList<>();
     // Searching the former schedules takes most of a derivation's time.
     if (periods.stream().allMatch(time -> resolver.getRuns().findByPeriod(time).isEmpty())) {
-      periods.stream().distinct().map(resolver::listFormerPositions).forEach(positions::addAll);
+      periods.stream().distinct().forEach(time -> positions.addAll(listPositions(time, idTime)));
     }
-    parseTime(invoice.getId())
-        .ifPresent(
-            time -> {
-              idTimes.put(number, time);
-              positions.add(RunClaims.createFixedPosition(time));
-            });
+    if (idTime != null) {
+      idTimes.put(number, idTime);
+      positions.add(RunClaims.createFixedPosition(idTime));
+    }
     return Optional.of(RunClaims.createClaim(number, periods.get(0), positions));
   }
 
@@ -115,8 +116,28 @@ final class ClaimDerivation {
         .flatMap(time -> resolver.getRuns().findByTime(time).stream());
   }
 
+  /** Earliest first, since the first run that passes the period ends its former positions. */
   private Stream<Run> findFormerRun(RunClaim claim) {
-    return getPeriodTimes(claim.getInvoiceNumber()).stream().flatMap(resolver::streamFormerRuns);
+    Instant idTime = idTimes.get(claim.getInvoiceNumber());
+    return getPeriodTimes(claim.getInvoiceNumber()).stream()
+        .flatMap(time -> resolver.streamFormerRuns(time, listPositions(time, idTime)))
+        .sorted(Comparator.comparing(Run::time));
+  }
+
+  /**
+   * Returns the former positions of an invoice's period, newest first. The invoice was created in
+   * the schedule that has {@code idTime}, and had no run in older ones. Their positions match only
+   * a run at the same time, as in release 0.2.0.
+   */
+  private List<RunPosition> listPositions(Instant periodTime, @Nullable Instant idTime) {
+    List<RunPosition> positions = new ArrayList<>();
+    boolean precedesInvoice = false;
+    for (RunPosition position : resolver.listFormerPositions(periodTime)) {
+      Instant time = Instant.ofEpochMilli(position.getRunMillis());
+      positions.add(precedesInvoice ? RunClaims.createFixedPosition(time) : position);
+      precedesInvoice |= time.equals(idTime);
+    }
+    return positions;
   }
 
   private List<Instant> getPeriodTimes(long number) {

@@ -1,9 +1,13 @@
 package io.orgledger.ledger.job;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.api.Codec;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoicePeriods;
+import io.orgledger.ledger.invoice.InvoiceStore;
+import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.RunClaim;
 import io.orgledger.ledger.storage.Codecs;
@@ -115,13 +119,20 @@ interface RunClaimStore {
     public void applyEdit(Job edited) {
       var runs = new PendingRuns(job);
       for (RunClaim claim : claims) {
-        if (claim.hasRunMillis() && claim.getRunMillis() == claim.getPeriodMillis()) {
+        if (claim.hasRunMillis()
+            && claim.getRunMillis() == claim.getPeriodMillis()
+            && !hasPeriodId(claim)) {
           runs.findByTime(Instant.ofEpochMilli(claim.getRunMillis()))
               .map(run -> JobInvoiceId.formatId(job.getDefinition().getId(), run.periodTime()))
               .ifPresent(
                   id -> InvoicePeriods.reservePeriodId(transaction, id, claim.getInvoiceNumber()));
         }
       }
+    }
+
+    private boolean hasPeriodId(RunClaim claim) {
+      Invoice invoice = InvoiceStore.findInvoice(transaction, claim.getInvoiceNumber());
+      return !requireNonNull(invoice).getPeriodId().isEmpty();
     }
   }
 }

@@ -151,7 +151,12 @@ public final class RunInvoices {
     if (run != null) {
       claims.addClaim(RunClaims.attachClaim(claim, run));
     } else if (!RunClaims.isExpired(claim, job)) {
-      claims.addClaim(claim);
+      // An edit may bring back the run that a former schedule had for this period.
+      var resolver = new RunResolver(job, transaction.getTime());
+      claims.addClaim(
+          claim.toBuilder()
+              .addAllPositions(resolver.listFormerPositions(target.periodTime()))
+              .build());
     }
   }
 

@@ -85,21 +85,29 @@ final class RunResolver {
 
   /** Returns the pending run that has the period {@code periodTime}, or had it before an edit. */
   private Optional<Run> findRunOfOriginalTime(Instant periodTime) {
-    return runs.findByPeriod(periodTime).or(() -> streamFormerRuns(periodTime).findFirst());
+    return runs.findByPeriod(periodTime)
+        .or(() -> streamFormerRuns(periodTime, listFormerPositions(periodTime)).findFirst());
   }
 
-  /** Returns the pending runs that had the period {@code periodTime} before an edit. */
-  Stream<Run> streamFormerRuns(Instant periodTime) {
+  /**
+   * Returns the pending runs that had the period {@code periodTime}, or one of its {@code
+   * positions}.
+   */
+  Stream<Run> streamFormerRuns(Instant periodTime, List<RunPosition> positions) {
     Stream<Run> oneTimeRuns =
         RunMoves.findPendingRun(job, periodTime.toEpochMilli()).stream()
             .mapToObj(Instant::ofEpochMilli)
             .flatMap(time -> runs.findByTime(time).stream());
+    return Stream.concat(oneTimeRuns, positions.stream().flatMap(this::streamRuns));
+  }
+
+  /** A corresponding time is one of the current schedule, so it names no due run of another. */
+  private Stream<Run> streamRuns(RunPosition position) {
     return Stream.concat(
-        oneTimeRuns,
-        listFormerPositions(periodTime).stream()
-            .flatMap(correspondence::streamTimes)
-            .flatMap(
-                time -> runs.findInCurrentSchedule(time).or(() -> runs.findByTime(time)).stream()));
+        correspondence
+            .streamTimes(position)
+            .flatMap(time -> runs.findInCurrentSchedule(time).stream()),
+        runs.findByTime(Instant.ofEpochMilli(position.getRunMillis())).stream());
   }
 
   /** Returns the times that former schedules gave to {@code periodTime}, unless it is past. */

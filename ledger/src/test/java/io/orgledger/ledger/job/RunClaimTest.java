@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How claims are stored, and how those of jobs from earlier releases are derived. */
@@ -41,6 +42,44 @@ class RunClaimTest {
         .containsExactly(ADVANCE_ID, "j-2027-04-01T07:00:00Z");
     assertThatThrownBy(() -> state.createInvoice("j-2027-03-01T07:00:00Z", 1))
         .hasMessageContaining("already has the invoice");
+  }
+
+  /** A step is a monthly schedule's hours and zone, a one-time schedule, or an invoice's time. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        // The invoice has had no run in the first schedule.
+        "10 UTC; 10,15 Europe/Berlin; 03-01T09:00; 7 UTC | 2",
+        "8 UTC; 7 UTC; 04-01T07:00; 10,15 Europe/Berlin; 10,15 UTC | 4",
+        // Two runs have a former time of the invoice.
+        "9 UTC; 10 UTC; 03-01T10:00; 9 America/New_York; 10,15 Europe/Berlin | 3",
+        // The invoice names a former time, whose run only the last edit brings back.
+        "8 America/New_York; 10,15 UTC; run_at; 03-01T13:00; 8 UTC | 1"
+      })
+  void billsTheSameRunsAtBothLevels(String steps, int expectedInvoiceCount) {
+    for (int featureLevel : new int[] {2, 3}) {
+      var job = new JobState(state.time);
+      job.featureLevel = featureLevel;
+      for (String step : steps.split("; ", -1)) {
+        String[] words = step.split(" ", -1);
+        if (step.equals("run_at")) {
+          job.putOneTimeJob(job.time.plusSeconds(60));
+        } else if (words.length == 1) {
+          job.createInvoice("j-2027-" + step + ":00Z", 2);
+        } else {
+          job.putJob("0 " + words[0] + " 1 * *", words[1], 1);
+        }
+      }
+
+      job.time = Instant.parse("2027-04-02T00:00:00Z");
+      job.fireDueRuns();
+
+      assertThat(job.listInvoices())
+          .as("the job's own invoices at level %d", featureLevel)
+          .filteredOn(invoice -> invoice.getTotal() == 1)
+          .hasSize(expectedInvoiceCount);
+    }
   }
 
   @Test
