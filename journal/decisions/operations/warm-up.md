@@ -59,6 +59,26 @@ The Java client and new names were measured only on the shared machine, once eac
 six replicas, the handoff p99 was 186 ms and the p99.99 285 ms. With new names and five replicas they were 307 and 418 ms, starts took
 up to 4.6 s, and drains up to 7.3 s.
 
+## Readiness after the whole warm-up
+
+The failover part of the warm-up ran while the real replica already had traffic, and that traffic also opened the peer connections. A standby now answers `/readyz` only once the warm-up has ended,
+or 4.5 s after the start. A replica that the fleet needs at once is no standby, and does not wait.
+
+A new replica on two cores got 940 HTTP writes/s for 2 s, with a store without latency, on a shared machine. The excess is the sum of all latency above 45 ms.
+
+| Traffic begins | Excess, ms | Slowest write, ms | Start, s |
+| --- | --- | --- | --- |
+| At the replica's start | 2,688; 15,026 | 100; 151 | 2.4 |
+| **1.5 s later, after the warm-up** | 155; 37 | 58; 53 | 3.9 to 4.0 |
+| The same, with 400 requests of warm-up in place of 56 | 252; 28 | 66; 52 | 4.8 to 5.1 |
+| At the start, with first-tier thresholds of 32 calls | 878 | 67 | 2.7 |
+| After the warm-up, with those thresholds | 26 | 52 | 4.2 |
+
+The guess was that 56 requests are too few for the default thresholds. Once the traffic waits, more requests and lower thresholds add nothing.
+
+In the first 19 s at that rate, the optimizing compiler used 3.7 s and the event loops 6.6 s. With 20 times its thresholds they used 0.4 and 9.5 s, so nothing was gained.
+With the first tier alone the event loops used 6.3 s, but were 29% slower by the end. Each variant ran once, and the defaults stay.
+
 ## What did not help
 
 | Tried | Result |

@@ -104,6 +104,8 @@ With [shared connections](../membership/peer-transport.md) too, the bracketed ha
 
 ## Hedging for a waiting write
 
+The head put now [saves such a write](head-writes.md), so only a write that arrives during that put waits for the last two steps.
+
 A write that arrives as a release is committed waits for that put, the head put, the successor's running commit and its next one. Only about one key in a hundred has such a write, so
 sending the last three twice at once, and skipping the commit interval, costs almost nothing. Under heavy load every key has one, hence the limit of ten keys a second.
 

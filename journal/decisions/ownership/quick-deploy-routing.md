@@ -33,3 +33,8 @@ The previous release would drop the field, so it is 0 below feature level 3, and
 | After | 0.81 | 20% | 62 ms | 313 ms | 1.1 s |
 
 The median joiner's core fell from about 75% to 50% busy. **The simulated p99 did not move**, so the hops are not its cause there.
+
+## Open
+
+With 16 restarts and the same seed, nearly all writes over 200 ms came from one event. A writer drained, and the new stream opened on the first member in rendezvous order.
+That member had restarted first, held twice its share of the keys, and was slow for 3 s. A member with a busy core should probably refuse to open a stream.
