@@ -382,7 +382,7 @@ class StreamScenarioTest {
     Predicate<StoreRequest> isTombstone =
         matchRequests(READER, StoreRequest.Method.PUT, ObjectNames::isSlotName);
     List<HeldRequest> attempts =
-        Stream.generate(() -> store.holdNext(isTombstone)).limit(2 * lateSegmentCount).toList();
+        Stream.generate(() -> store.holdNext(isTombstone)).limit(2L * lateSegmentCount).toList();
     cluster.sendSeal(group.holder().getLogId(), /* isUrgent= */ true);
     scenario.waitUntil(() -> attempts.stream().allMatch(HeldRequest::isCaptured));
     cluster.getReaderProcess().pause();
