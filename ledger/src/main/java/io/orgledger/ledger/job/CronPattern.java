@@ -39,6 +39,9 @@ final class CronPattern {
   private final long months;
   private final Predicate<LocalDate> days;
 
+  /** Whether no field restricts the date, which saves a check of each date of the cycle. */
+  private final boolean hasUnrestrictedDates;
+
   /** Parses five fields in upper case, or throws {@link IllegalArgumentException}. */
   CronPattern(List<String> fields) {
     minutes = CronField.MINUTE.parseList(fields.get(0));
@@ -50,6 +53,10 @@ final class CronPattern {
         UNRESTRICTED_DAYS.contains(fields.get(2)) || UNRESTRICTED_DAYS.contains(fields.get(4))
             ? byMonth.and(byWeek)
             : byMonth.or(byWeek);
+    hasUnrestrictedDates =
+        Long.bitCount(months) == 12
+            && UNRESTRICTED_DAYS.contains(fields.get(2))
+            && UNRESTRICTED_DAYS.contains(fields.get(4));
   }
 
   Optional<LocalDateTime> findNextMatch(LocalDateTime after) {
@@ -90,9 +97,10 @@ final class CronPattern {
   }
 
   private boolean hasSameDates(CronPattern other, long shiftDays) {
-    return CYCLE_START
-        .datesUntil(CYCLE_END)
-        .allMatch(date -> matchesDate(date) == other.matchesDate(date.plusDays(shiftDays)));
+    return (hasUnrestrictedDates && other.hasUnrestrictedDates)
+        || CYCLE_START
+            .datesUntil(CYCLE_END)
+            .allMatch(date -> matchesDate(date) == other.matchesDate(date.plusDays(shiftDays)));
   }
 
   boolean hasOneTimeOfDay() {
@@ -108,7 +116,7 @@ final class CronPattern {
 
   boolean matchesEveryHour() {
     return Long.bitCount(hours) == 24
-        && CYCLE_START.datesUntil(CYCLE_END).allMatch(this::matchesDate);
+        && (hasUnrestrictedDates || CYCLE_START.datesUntil(CYCLE_END).allMatch(this::matchesDate));
   }
 
   private boolean matchesDate(LocalDate date) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the runs of a job that have not completed. Those of a cancelled job count, since an edit
@@ -37,11 +38,16 @@ final class PendingRuns {
       boolean isPostponed) {}
 
   private final Job job;
+
+  /** Null if the job has no next run. */
+  private final @Nullable Instant nextPeriodTime;
+
   private final List<Segment> segments = new ArrayList<>();
 
   PendingRuns(Job stored) {
     Optional<Instant> definitionRun = JobRuns.findDefinitionRun(stored);
     job = JobRuns.setDefinitionRun(stored.toBuilder(), definitionRun).build();
+    nextPeriodTime = job.hasNextRunAtMillis() ? JobPeriods.getNextPeriodTime(job) : null;
     job.getEarlierRunsList().forEach(runs -> segments.add(new Segment(runs, true)));
     definitionRun.ifPresent(
         first ->
@@ -61,10 +67,9 @@ final class PendingRuns {
   }
 
   Optional<Run> findByPeriod(Instant periodTime) {
-    if (!job.hasNextRunAtMillis()) {
+    if (nextPeriodTime == null) {
       return Optional.empty();
     }
-    Instant nextPeriodTime = JobPeriods.getNextPeriodTime(job);
     if (periodTime.isAfter(nextPeriodTime)) {
       return findFirst(segment -> segment.findByPeriod(periodTime));
     }
@@ -167,8 +172,8 @@ final class PendingRuns {
 
     private Run createRun(Instant time, Instant nominalTime) {
       Instant periodTime =
-          time.toEpochMilli() == job.getNextRunAtMillis()
-              ? JobPeriods.getNextPeriodTime(job)
+          nextPeriodTime != null && time.toEpochMilli() == job.getNextRunAtMillis()
+              ? nextPeriodTime
               : toPeriodTime.apply(nominalTime);
       return new Run(
           time, nominalTime, definition, periodTime, isEarlier, runs.hasNominalRunMillis());
