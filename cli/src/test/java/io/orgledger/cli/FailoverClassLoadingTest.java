@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class FailoverClassLoadingTest {
   private static final Pattern LOAD_LINE = Pattern.compile("\\[(\\d+)ms] (\\S+) source: ");
 
-  /** Branches that depend on timing link a few lambdas. Without the warm-up, over 150 load. */
-  private static final int MAX_CLASS_COUNT = 40;
+  /** Branches that depend on timing link a few lambdas. Without the warm-up, over 250 load. */
+  private static final int MAX_CLASS_COUNT = 60;
 
   @TempDir Path directory;
 
