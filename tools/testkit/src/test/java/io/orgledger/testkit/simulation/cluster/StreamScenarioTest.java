@@ -44,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -422,10 +423,14 @@ class StreamScenarioTest {
   void keepsWriterThatResumesAfterItsEarlyFence() {
     Group group = startGroupWithAttachedWriter();
     long logId = group.writer().getLogId();
+    // Until then the writer asks for the longer seal wait of a cold process.
+    world.runFor(Duration.ofSeconds(3));
     int slotCount = listSlots().size();
 
     group.writer().getProcess().pause();
-    scenario.waitUntil(() -> listSlots().size() >= slotCount + StreamFormat.WINDOW);
+    // The seal is due 1.1 s after the first unanswered ping.
+    world.waitUntil(
+        () -> listSlots().size() >= slotCount + StreamFormat.WINDOW, Duration.ofMillis(1100));
     group.writer().getProcess().resume();
 
     scenario.saveWrite(group.writer(), scenario.createWrite(KEY_OF_C));
@@ -926,6 +931,17 @@ class StreamScenarioTest {
     hideTombstonesFromWriter();
     scenario.waitForLogState(group.holder().getLogId(), LogState.LOG_STATE_SEALED);
 
+    // The writer's pace may keep it from reaching the end of its window, which the rules allow.
+    long firstTombstoneSlot =
+        listSlots().stream()
+            .filter(name -> store.getObjects().get(name).body().equals(encodeTombstone(name)))
+            .mapToLong(name -> ObjectNames.parseSlotName(name).slotNumber())
+            .min()
+            .orElseThrow();
+    assertThat(LongStream.range(0, firstTombstoneSlot + StreamFormat.WINDOW))
+        .as("rule 19: the fence leaves no slot of the window empty")
+        .map(slot -> ObjectNames.getSlotName(group.writer().getLogId(), 1, slot))
+        .isSubsetOf(listSlots());
     assertThat(submitWrites(group.holder(), 2 * StreamFormat.WINDOW))
         .noneMatch(Call::isAcknowledged);
   }
@@ -969,10 +985,13 @@ class StreamScenarioTest {
   }
 
   private void putTombstone(String name) {
-    ByteString body =
-        ObjectFormat.SLOT.encode(Slot.newBuilder().setName(name).setTombstone(true).build());
+    ByteString body = encodeTombstone(name);
     cluster.getReaderProcess().getStore().put(name, body, PutCondition.IF_ABSENT, result -> {});
     scenario.waitUntil(() -> listSlots().contains(name));
+  }
+
+  private static ByteString encodeTombstone(String name) {
+    return ObjectFormat.SLOT.encode(Slot.newBuilder().setName(name).setTombstone(true).build());
   }
 
   private String getNextSlotName(Group group) {
