@@ -37,6 +37,9 @@ The last row had 2 s of load after the fault and the others 3 or 4 s, and the nu
 - **The ranks alone made it worse at 16 replicas.** They give a whole run of dead members to one sealer, which in seed 2 scanned one stream four times. They pay off with the shared requests, and in a large fleet.
 - **The wider sample.** A seal after a refusal needs half of the monitor's eight peers to answer. With a third lost, one monitor in six fails that by calculation. It now also asks its next 32 members.
 
+With 100 replicas of 1,000 keys, seeds 1 and 2, the p99 fell from 2.00 and 1.25 s at the third row to 1.55 and 1.19 s at 34ef1475, and the last seal from 1.70 and 0.82 s to 0.87 and 0.71 s.
+That build also has other work on a single kill. 400 replicas were not run.
+
 ## A store thread with two processors
 
 With only the first change, the one-machine run gave 1.8 s, and 0.87 s for the survivors' own keys, so their protocol threads were saturated. Those replicas see two processors, and the protocol thread then also did the store's I/O.
@@ -61,7 +64,7 @@ Three pairs with one loss are weak evidence. The replicas' CPU for each write wa
 
 ## Open
 
-The target of 0.6 s is missed in the simulator. What remains is CPU for each key: a head read, a read of request ids and a head put. Only rounds that need no put for each key would remove that.
+The target of 0.6 s is missed: one run on one machine gave 1.17 s at 98a9f374, with all these changes, and 0.93 s for the survivors' own keys. What remains is CPU for each key: a head read, a read of request ids and a head put. Only rounds that need no put for each key would remove that.
 
 ## Wrong guesses
 

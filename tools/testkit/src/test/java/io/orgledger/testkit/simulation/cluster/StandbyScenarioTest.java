@@ -7,8 +7,8 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Member.State;
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.CpuCosts;
+import io.orgledger.testkit.simulation.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,10 +57,7 @@ class StandbyScenarioTest {
   @Test
   void routesQueuedRequestsToReplicaThatHasJoinedMeanwhile() {
     SimulatedReplica first = scenario.startReplica("a");
-    scenario.store.addRule(
-        request -> request.clientAddress().equals("a") && request.isGet(ObjectNames.HEAD_PREFIX),
-        StoreFault.DELAY,
-        Duration.ofMillis(900));
+    first.getProcess().setMachine(new Machine(CpuCosts.REFERENCE, 1));
     List<Call> calls =
         Scenario.findKeys("b", "a")
             .limit(1000)
@@ -72,7 +69,7 @@ class StandbyScenarioTest {
     scenario.world.waitUntil(() -> second.getHeldKeyCount() == calls.size(), Duration.ofMinutes(1));
 
     assertThat(calls).allMatch(Call::isAcknowledged);
-    assertThat(first.getMetric("releases_total")).as("keys that had a permit").isLessThan(400);
+    assertThat(first.getMetric("takeovers_total")).as("started before the join").isLessThan(500);
   }
 
   @Test
