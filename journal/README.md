@@ -111,7 +111,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
-| [change-history](decisions/state/change-history.md) | Change records, their archive in three tiers, and consistent cuts | A design |
+| [change-history](decisions/state/change-history.md) | Change records, their archive in three tiers, and consistent cuts | Cuts of exports are built; the rest is a design |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
 | [complete-id-records](decisions/state/complete-id-records.md) | Id records have their round and a submission tag | Current |
 | [id-collisions](decisions/state/id-collisions.md) | Reused request ids are found by checkpoints | Current |

@@ -1,5 +1,5 @@
 /*
- * Safety model of a consistent cut of three keys. Key 0 sends a transfer to key 1, whose credit sends one to key 2. A transfer is four
+ * Safety model of a consistent cut (rule 39) of three keys. Key 0 sends a transfer to key 1, whose credit sends one to key 2. A transfer is four
  * writes: the enqueue, an attempt, the credit, and the completion. Attempts repeat, and a credit or an answer may be delayed for any time.
  * Each write advances its key's version, so a cut is one version of each key.
  *

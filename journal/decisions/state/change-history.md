@@ -53,7 +53,7 @@ These are computed, at the reference scale of 400 replicas, 2 million keys and 1
 
 | Layout | $ for each million writes | A past read over 35 days | Feed and standby | Erasure |
 | --- | --- | --- | --- | --- |
-| Key, at each checkpoint | 0.077; Zipf 0.078 | 1,680 objects | 30 minutes late, and must list 2 million prefixes | Deletes one prefix |
+| Key, 30 minutes | 0.077; Zipf 0.078 | 1,680 objects | 30 minutes late, and must list 2 million prefixes | Deletes one prefix |
 | Key, 5 s | 8.6 | 190,000 objects | 125,000 objects a second | Deletes one prefix |
 | Log, 5 s | 0.0055 | Searches 605,000 objects | 80 objects a second | Rewrites up to 190,000 objects, 24 GB |
 | Log, 5 s, merged each hour | 0.0058 | 840 indexes and ranges | The same | Rewrites 840 objects, 62 GB |
@@ -117,12 +117,18 @@ enqueue from before them, and so has every completion a credit. Spin finds no vi
 
 The **delivery barrier** is a lease in `cluster`, which replicas already read every 10 s, so it costs no request while no export runs. An outbox that declares an external receiver, as the ledger's do, is neither recorded nor suspended.
 
-Its price is that transfers wait for the whole export, and that each key is read three times. With change records, the barrier surrounds only the choice of T: the export scans without it, and undoes each key's writes after T.
+In 150 seeds under all simulated faults, 50 of the 219 readable exports without a barrier were inconsistent, and each of them was refused. With a barrier that began 0.5 to 3 s earlier, 205 of 222 were accepted.
+The delivery version adds 11 bytes to two writes of each internal delivery. Its CPU and the time of the two further reads were not measured.
+
+One gap remains. A replica records deliveries only once it knows of feature level 3, so a replica that stalls from before the rise until during an export can make one that goes undetected.
+Recording at level 2 would close the gap, at the price of a stored entry that release 0.2.0 drops in a clear.
+
+The barrier's price is that transfers wait for the whole export, and that each key is read three times. With change records, the barrier surrounds only the choice of T: the export scans without it, and undoes each key's writes after T.
 The records then also show whether a delivery happened around T, which replaces the two further reads. A standby or a restore to a past time has no barrier, so it conserves only transfers that use the library's messages.
 
 ## Build order
 
-1. Delivery versions and the barrier. Not built.
+1. Delivery versions and the barrier: built, as rule 39. The other steps are not.
 2. Causal time in writes, responses and heads, and change records in commits. Measure p99 and batch throughput here, since they decide the default.
 3. Interval objects with closed times, their recovery and their erasure, with a model. `export --since` and the feed follow from these.
 4. Merged and key objects, and retention. Steps 3 and 4 must ship together, since only key objects bound an erasure.

@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param manifest the manifest of that output
  * @param incompleteFileBytes the length of a finished file that lacks organizations after a
  *     timeout, and that this export may replace; 0 if there is none
+ * @param deliveryDigest what the {@link DeliveryObserver} returned before the first scan
  */
 record ExportCheckpoint(
     String source,
@@ -36,13 +38,20 @@ record ExportCheckpoint(
     long byteCount,
     Totals totals,
     Manifest manifest,
-    long incompleteFileBytes) {
+    long incompleteFileBytes,
+    long deliveryDigest) {
   /** Has no limit of tokens, since the totals have every meter name of the cluster. */
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
 
   ExportCheckpoint withIncompleteFile(long fileBytes) {
-    return new ExportCheckpoint(source, clusterId, cursor, byteCount, totals, manifest, fileBytes);
+    return new ExportCheckpoint(
+        source, clusterId, cursor, byteCount, totals, manifest, fileBytes, deliveryDigest);
+  }
+
+  ExportCheckpoint withDeliveryDigest(long digest) {
+    return new ExportCheckpoint(
+        source, clusterId, cursor, byteCount, totals, manifest, incompleteFileBytes, digest);
   }
 
   static ExportCheckpoint readFile(Path file) throws IOException {
@@ -75,7 +84,11 @@ record ExportCheckpoint(
         fields.getInteger("byte_count"),
         totals,
         Manifest.parseManifest(fields.getObject(Manifest.MEMBER)),
-        fields.has("incomplete_file_bytes") ? fields.getInteger("incomplete_file_bytes") : 0);
+        fields.has("incomplete_file_bytes") ? fields.getInteger("incomplete_file_bytes") : 0,
+        fields.has("delivery_digest")
+            ? HexFormat.fromHexDigitsToLong(
+                SnapshotFormat.getHexDigits(fields, "delivery_digest", 16))
+            : 0);
   }
 
   void writeFile(Path file) throws IOException {
@@ -87,6 +100,7 @@ record ExportCheckpoint(
             .putText("cursor", cursor)
             .putNumber("byte_count", byteCount)
             .putNumber("incomplete_file_bytes", incompleteFileBytes)
+            .putText("delivery_digest", HexFormat.of().toHexDigits(deliveryDigest))
             .putJson("totals", totals.toJson());
     manifest.putMembers(json.beginObject(Manifest.MEMBER)).endObject().endObject();
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");

@@ -50,6 +50,7 @@ public final class Exporter {
   private long startedScanCount;
   private boolean isResumed;
   private long lossyRestoreMillis;
+  private @Nullable DeliveryObserver deliveries;
 
   /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
   private boolean hasTimedOutOrg;
@@ -76,6 +77,15 @@ public final class Exporter {
   }
 
   /**
+   * Makes the export fail unless {@code observer} shows that it is a consistent cut; null checks
+   * nothing.
+   */
+  public Exporter setDeliveryObserver(@Nullable DeliveryObserver observer) {
+    deliveries = observer;
+    return this;
+  }
+
+  /**
    * Exports cluster {@code clusterId} in the store that {@code source} names, from the start or
    * from the last checkpoint.
    */
@@ -91,7 +101,19 @@ public final class Exporter {
           resume
               ? readCheckpoint(source, clusterId, channel)
               : new ExportCheckpoint(
-                  source, clusterId, null, 0, new Totals(Count.EXPORTED_ORGS), Manifest.EMPTY, 0);
+                  source,
+                  clusterId,
+                  null,
+                  0,
+                  new Totals(Count.EXPORTED_ORGS),
+                  Manifest.EMPTY,
+                  0,
+                  0);
+      if (deliveries != null && start.byteCount() == 0) {
+        start = start.withDeliveryDigest(deliveries.readDigest(/* requiresAllKeys= */ false));
+      } else {
+        checkCutConsistent(start, /* requiresAllKeys= */ false);
+      }
       start.writeFile(checkpointFile);
       channel.truncate(start.byteCount()).position(start.byteCount());
       exportPages(start, channel);
@@ -108,6 +130,16 @@ public final class Exporter {
         partial.moveFile(file);
       }
       return start.totals();
+    }
+  }
+
+  private void checkCutConsistent(ExportCheckpoint start, boolean requiresAllKeys)
+      throws IOException, InterruptedException {
+    if (deliveries != null && deliveries.readDigest(requiresAllKeys) != start.deliveryDigest()) {
+      throw new IOException(
+          "the export is not a consistent cut: an outbox may have delivered between keys since the"
+              + " export began, so a restore could lose or double a transfer; export again without"
+              + " --resume, or add --resume --independent-keys if no outbox writes to a key");
     }
   }
 
@@ -170,6 +202,7 @@ public final class Exporter {
       exportOrgs(page.keys(), output, start.totals());
       if (cursor == null) {
         reportMissingHeads(output, start.totals());
+        checkCutConsistent(start, /* requiresAllKeys= */ start.totals().isComplete());
         stream.write(output.getManifest().formatLine(start.totals(), lossyRestoreMillis));
       }
       stream.flush();
@@ -183,7 +216,8 @@ public final class Exporter {
                 channel.position(),
                 start.totals(),
                 output.getManifest(),
-                0)
+                0,
+                start.deliveryDigest())
             .writeFile(checkpointFile);
       }
     }

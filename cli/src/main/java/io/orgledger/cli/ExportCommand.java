@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = {
       "Write every organization to a file that import restores. Needs no replica.",
+      "An embedding application's outboxes wait meanwhile, unless their receivers are external.",
       "Exits with 1 if an organization was left out."
     },
     footer = {
@@ -37,14 +38,21 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--resume", description = "Continue an interrupted export to FILE.")
   boolean resumeRequested;
 
+  @Option(
+      names = "--independent-keys",
+      description = "Let all outboxes run. A restore may lose or double a transfer between keys.")
+  boolean hasIndependentKeys;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterRecord cluster = Bucket.readRecord(store.getLocation());
     String clusterId = HexFormat.of().toHexDigits(cluster.getClusterId());
-    try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings())) {
+    try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings());
+        var barrier = new ExportBarrier(store.getLocation(), reader, backup)) {
       return backup.reportTotals(
           new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
               .setLossyRestoreMillis(cluster.getLastLossyImportMillis())
+              .setDeliveryObserver(hasIndependentKeys ? null : barrier)
               .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));
     }
   }

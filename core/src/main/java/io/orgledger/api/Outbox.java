@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param completion applies an answer to the key's state
  * @param lateCompletion applies an answer whose entry is gone; null to ignore such answers
  * @param retryPolicy timeouts, backoff and maximum age
+ * @param hasExternalReceiver see {@link #withExternalReceiver}
  * @param <M> the message type
  * @param <A> the answer type
  */
@@ -32,11 +33,24 @@ public record Outbox<M, A>(
     Codec<A> answerCodec,
     Completion<M, A> completion,
     @Nullable Completion<M, A> lateCompletion,
-    RetryPolicy retryPolicy) {
+    RetryPolicy retryPolicy,
+    boolean hasExternalReceiver) {
   /** Validates {@code name} and {@code version}. */
   public Outbox {
     Operation.checkName(name);
     Arguments.checkPositive("version", version);
+  }
+
+  /** Defines an outbox whose handler may write to other keys. */
+  public Outbox(
+      String name,
+      int version,
+      Codec<M> messageCodec,
+      Codec<A> answerCodec,
+      Completion<M, A> completion,
+      @Nullable Completion<M, A> lateCompletion,
+      RetryPolicy retryPolicy) {
+    this(name, version, messageCodec, answerCodec, completion, lateCompletion, retryPolicy, false);
   }
 
   /** Defines version 1 of an outbox. */
@@ -72,7 +86,24 @@ public record Outbox<M, A>(
   /** Returns a copy with {@code policy}. The policy of the registered definition applies. */
   public Outbox<M, A> withRetryPolicy(RetryPolicy policy) {
     return new Outbox<>(
-        name, version, messageCodec, answerCodec, completion, lateCompletion, policy);
+        name,
+        version,
+        messageCodec,
+        answerCodec,
+        completion,
+        lateCompletion,
+        policy,
+        hasExternalReceiver);
+  }
+
+  /**
+   * Returns a copy that declares that its handler causes no write to any key of this cluster. Its
+   * deliveries continue during an export. Those of other outboxes wait, so that a restore neither
+   * loses nor doubles what they move between keys. The registered definition applies.
+   */
+  public Outbox<M, A> withExternalReceiver() {
+    return new Outbox<>(
+        name, version, messageCodec, answerCodec, completion, lateCompletion, retryPolicy, true);
   }
 
   /**
@@ -83,7 +114,14 @@ public record Outbox<M, A>(
    */
   public Outbox<M, A> withLateCompletion(Completion<M, A> function) {
     return new Outbox<>(
-        name, version, messageCodec, answerCodec, completion, function, retryPolicy);
+        name,
+        version,
+        messageCodec,
+        answerCodec,
+        completion,
+        function,
+        retryPolicy,
+        hasExternalReceiver);
   }
 
   /**

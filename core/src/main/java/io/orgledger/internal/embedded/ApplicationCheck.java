@@ -26,7 +26,10 @@ final class ApplicationCheck {
 
   private ApplicationCheck() {}
 
-  /** Records the commands of {@code application}, or throws if it has none of the recorded ones. */
+  /**
+   * Records the commands of {@code application} and whether it has internal outboxes, or throws if
+   * it has none of the recorded commands.
+   */
   static void registerCommands(Bucket bucket, Application application) {
     Set<String> names = new TreeSet<>();
     for (Command<?, ?> command : application.getCommands()) {
@@ -50,6 +53,10 @@ final class ApplicationCheck {
           }
           recorded.addAll(names);
           record.clearCommandNames().addAllCommandNames(recorded);
+          if (application.getOutboxes().stream()
+              .anyMatch(binding -> !binding.outbox().hasExternalReceiver())) {
+            record.setHasInternalOutboxes(true);
+          }
         });
     Set<String> missing = new TreeSet<>(bucket.getRecord().getCommandNamesList());
     missing.removeAll(names);

@@ -73,7 +73,13 @@ public final class ApplicationRunner implements OperationRunner {
                 handlerExecutors.get());
           });
     }
-    dispatcher = new OutboxDispatcher(outboxes, scheduler, metrics, lanes);
+    dispatcher =
+        new OutboxDispatcher(
+            outboxes,
+            new DeliveryBarrier(scheduler, settings.cluster()),
+            scheduler,
+            metrics,
+            lanes);
     application.getCommands().forEach(command -> addCommand(commands, command));
     application.getCommands().forEach(commands::addAliases);
     application.getQueries().forEach(query -> addQuery(queries, query));

@@ -58,6 +58,7 @@ final class DueWorkRunner {
 
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
     boolean awaitsPermit = false;
+    long releaseCheckMillis = Long.MAX_VALUE;
     for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
       Position due = front.position();
       // An earlier timer gets only half of the turns, or a catch-up would send none of its
@@ -69,6 +70,10 @@ final class DueWorkRunner {
       }
       StoredOutboxEntry entry =
           front.selectEntry(DueTable.OUTBOX.getIndexed(overlay, front.getQueue(), due));
+      if (dispatcher.isBlockedByBarrier(entry)) {
+        releaseCheckMillis = nowMillis + DeliveryBarrier.RECHECK_MILLIS;
+        continue;
+      }
       if (dispatcher.requestGrant(key, entry)) {
         Runnable afterSave = startAttempt(transaction, due.id(), entry, round, submitter);
         return createSavedOutcome(round, state, afterSave);
@@ -93,10 +98,13 @@ final class DueWorkRunner {
       return createSavedOutcome(round, state, null);
     }
     if (selection.lastWaitingTimer() != null) {
-      otherDueMillis =
+      releaseCheckMillis =
           Math.min(
-              otherDueMillis,
+              releaseCheckMillis,
               TimerRunner.getReleaseCheckMillis(selection.lastWaitingTimer(), nowMillis));
+    }
+    if (releaseCheckMillis != Long.MAX_VALUE) {
+      otherDueMillis = Math.min(otherDueMillis, releaseCheckMillis);
       if (!awaitsPermit && otherDueMillis > nowMillis) {
         return new OperationRunner.AwaitsRelease(otherDueMillis);
       }

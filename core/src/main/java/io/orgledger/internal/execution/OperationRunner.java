@@ -67,7 +67,10 @@ public interface OperationRunner {
    */
   record AwaitsPermit(long otherDueMillis) implements Outcome {}
 
-  /** Nothing has changed, and all due timers are quarantined; run again at {@code retryMillis}. */
+  /**
+   * Nothing has changed, and all due work is quarantined or waits for the delivery barrier; run
+   * again at {@code retryMillis}.
+   */
   record AwaitsRelease(long retryMillis) implements Outcome {}
 
   /**

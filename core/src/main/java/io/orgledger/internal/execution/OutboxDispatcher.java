@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -61,6 +62,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private static final int MAX_REPORT_WITH_MESSAGE_BYTES = 1 << 20;
 
   private final OutboxTransitions transitions;
+  private final DeliveryBarrier barrier;
   private final Scheduler scheduler;
   private final Map<String, Lane> lanesByOutbox;
   private final Queue<Lane> laneRotation;
@@ -82,10 +84,12 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   OutboxDispatcher(
       OutboxTransitions transitions,
+      DeliveryBarrier barrier,
       Scheduler scheduler,
       Metrics metrics,
       Map<String, Lane> lanesByOutbox) {
     this.transitions = transitions;
+    this.barrier = barrier;
     this.scheduler = scheduler;
     this.lanesByOutbox = lanesByOutbox;
     laneRotation = new ArrayDeque<>(lanesByOutbox.values());
@@ -93,6 +97,12 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     failureCount = metrics.getCounter("outbox_failures_total");
     completionCount = metrics.getCounter("outbox_completions_total");
     metrics.setGauge("outbox_attempts_in_flight", attempts::size);
+    metrics.setGauge("outbox_barrier_active", () -> barrier.isActive() ? 1 : 0);
+  }
+
+  boolean isBlockedByBarrier(StoredOutboxEntry entry) {
+    Outbox<?, ?> outbox = transitions.findOutbox(entry);
+    return outbox != null && barrier.isBlocking(outbox);
   }
 
   /**
@@ -356,7 +366,22 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
           });
     }
 
+    private void submitReportAfter(long delayNanos, AttemptReport report) {
+      MemoryBudget.Reservation memory = lane.permits.reserveReport(report.getSerializedSize());
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            memory.release();
+            submitReport(report);
+          });
+    }
+
     private void submitReport(AttemptReport report) {
+      if (report.hasAnswer() && barrier.isBlocking(attempt.binding().outbox())) {
+        // If the replica stops meanwhile, the entry is delivered again.
+        submitReportAfter(MILLISECONDS.toNanos(DeliveryBarrier.RECHECK_MILLIS), report);
+        return;
+      }
       Request request =
           encodeRequest(
               transitions.reportCommand,
@@ -391,13 +416,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       } else if (report.hasMessage() && (isResubmitting || unsavedAnswers.add(answer))) {
         // If the entry is gone, no later attempt repeats this answer.
         isResubmitting = true;
-        MemoryBudget.Reservation memory = lane.permits.reserveReport(report.getSerializedSize());
-        scheduler.schedule(
-            needsMessage ? 0 : RESUBMIT_DELAY_NANOS,
-            () -> {
-              memory.release();
-              submitReport(report);
-            });
+        submitReportAfter(needsMessage ? 0 : RESUBMIT_DELAY_NANOS, report);
         return;
       }
       if (isResubmitting) {

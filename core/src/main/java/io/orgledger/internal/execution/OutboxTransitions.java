@@ -152,8 +152,15 @@ final class OutboxTransitions {
         .setAttemptDeadlineMillis(nowMillis + policy.attemptTimeout().toMillis());
     queueAfterBackoff(entry, policy, nowMillis, policy.attemptTimeout().toMillis());
     ByteString message = Payloads.readMessage(transaction.overlay, id, stored);
+    transaction.recordDelivery(binding.outbox());
     applyEntry(transaction, id, entry);
     return new Attempt(binding, transaction.getKey(), round, id, entry.build(), message);
+  }
+
+  /** Returns the registered definition of the outbox of {@code entry}, or null. */
+  @Nullable Outbox<?, ?> findOutbox(StoredOutboxEntry entry) {
+    OutboxBinding<?, ?> binding = bindings.get(new OutboxVersion(entry));
+    return binding == null ? null : binding.outbox();
   }
 
   /** Returns the entry that {@code report} is about, or null if it is removed or replaced. */
@@ -240,7 +247,7 @@ final class OutboxTransitions {
     return Empty.INSTANCE;
   }
 
-  private void applyLateAnswer(Transaction transaction, AttemptReport report) {
+  private void applyLateAnswer(StateTransaction transaction, AttemptReport report) {
     // The completion could store an erased message again.
     Erasure erasure = transaction.findErasure();
     if (erasure != null && report.getEnqueueVersion() < erasure.version()) {
@@ -257,11 +264,12 @@ final class OutboxTransitions {
   private <M, A> void runCompletion(
       Outbox<M, A> outbox,
       boolean isLate,
-      Transaction transaction,
+      StateTransaction transaction,
       ByteString encodedMessage,
       AttemptReport report) {
     Outbox.Completion<M, A> completion = isLate ? outbox.lateCompletion() : outbox.completion();
     if (completion != null) {
+      transaction.recordDelivery(outbox);
       String operation = InvocationInterceptor.getOutboxOperation(outbox.name());
       interceptor.checkNotQuarantined(transaction.getKey(), operation);
       interceptor.guard().setOperation(operation);

@@ -232,6 +232,12 @@ public class StateReader implements StateView {
         : OptionalLong.of(Codec.LONG.decode(value.toByteArray()));
   }
 
+  /** Returns the value of {@link StoredNames#DELIVERY_VERSION}, or 0. */
+  public long getDeliveryVersion() {
+    ByteString value = overlay.get(StoredNames.DELIVERY_VERSION);
+    return value == null ? 0 : Codec.LONG.decode(value.toByteArray());
+  }
+
   /** Ends the run; application code that kept a reference can no longer use it. */
   public void close() {
     overlay.close();

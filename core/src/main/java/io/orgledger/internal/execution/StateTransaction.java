@@ -108,6 +108,7 @@ class StateTransaction extends StateReader implements Transaction {
     readTimeMillis();
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
     ByteString restoreMark = overlay.get(StoredNames.RESTORED);
+    ByteString deliveryVersion = overlay.get(StoredNames.DELIVERY_VERSION);
     boolean hasRestorePause = StoredNames.RESTORE_PAUSE.equals(overlay.get(StoredNames.PAUSED));
     LedgerCounters counters = LedgerCounters.findCounters(this);
     overlay.clear();
@@ -119,6 +120,9 @@ class StateTransaction extends StateReader implements Transaction {
     }
     if (restoreMark != null) {
       overlay.set(StoredNames.RESTORED, restoreMark);
+    }
+    if (deliveryVersion != null) {
+      overlay.set(StoredNames.DELIVERY_VERSION, deliveryVersion);
     }
     if (importHash != null) {
       overlay.set(StoredNames.IMPORT_HASH, importHash);
@@ -340,6 +344,14 @@ class StateTransaction extends StateReader implements Transaction {
         Payloads.storeMessage(overlay, id, OutboxRecords.findEntry(record, outbox), entry);
     DueTable.OUTBOX.set(overlay, id, OutboxRecords.replaceEntry(record, outbox, stored));
     dueTimeChanged = true;
+  }
+
+  /** Records that this write starts an attempt or saves an answer of {@code outbox} (rule 39). */
+  final void recordDelivery(Outbox<?, ?> outbox) {
+    if (!outbox.hasExternalReceiver() && featureLevel.isAtLeast(FeatureLevel.LEVEL_3)) {
+      overlay.set(
+          StoredNames.DELIVERY_VERSION, ByteString.copyFrom(Codec.LONG.encode(getVersion())));
+    }
   }
 
   /** For the record of something that has already happened, which a rejection would lose. */

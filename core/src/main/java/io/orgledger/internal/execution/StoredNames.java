@@ -25,6 +25,12 @@ final class StoredNames {
    */
   static final String RESTORED = "\0ar";
 
+  /**
+   * The version of the latest write that started an attempt or saved an answer of an internal
+   * outbox. It survives a clear. Feature level 3.
+   */
+  static final String DELIVERY_VERSION = "\0av";
+
   /** Present while timers and outbox entries are paused. */
   static final String PAUSED = "\0b";
 

@@ -217,7 +217,8 @@ class OutboxExecutionTest {
     fixture.maxStateBytes = 1000;
     fixture.reopenCold();
     CompletableFuture<Long> answer = startAndCancelAttempt();
-    fixture.write(transaction -> transaction.put("x", new byte[999]));
+    int freeBytes = 1000 - StoredNames.DELIVERY_VERSION.length() - Long.BYTES;
+    fixture.write(transaction -> transaction.put("x", new byte[freeBytes - 1]));
     assertThat(fixture.tryWrite(transaction -> transaction.add("paid", 1)).errorCode())
         .isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
 

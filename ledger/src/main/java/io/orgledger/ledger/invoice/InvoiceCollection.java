@@ -52,7 +52,8 @@ final class InvoiceCollection {
               Deliveries.WEBHOOK_CODEC,
               Codecs.of(CollectionAnswer::parseFrom),
               newCompletion(InvoiceCollection::applyAnswer))
-          .withLateCompletion(newCompletion(InvoiceCollection::applyLateAnswer));
+          .withLateCompletion(newCompletion(InvoiceCollection::applyLateAnswer))
+          .withExternalReceiver();
 
   private InvoiceCollection() {}
 

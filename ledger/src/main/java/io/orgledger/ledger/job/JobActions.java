@@ -24,7 +24,11 @@ import java.time.Instant;
 final class JobActions {
   static final Outbox<Webhook, Empty> WEBHOOK_OUTBOX =
       Outbox.of(
-          "webhook", Deliveries.WEBHOOK_CODEC, Codec.EMPTY, (transaction, id, webhook, none) -> {});
+              "webhook",
+              Deliveries.WEBHOOK_CODEC,
+              Codec.EMPTY,
+              (transaction, id, webhook, none) -> {})
+          .withExternalReceiver();
 
   private static final int MAX_PAYLOAD_BYTES = 256 << 10;
 

@@ -8,6 +8,7 @@ import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.ClientSession;
@@ -39,6 +40,7 @@ public final class SimulatedReplica {
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
   private Consumer<String> acquisitionListener = key -> {};
+  private ClusterRecord clusterRecord = ClusterRecord.getDefaultInstance();
   private int peakKeyCount;
   private boolean draining;
   private boolean fatalErrorAllowed;
@@ -85,7 +87,7 @@ public final class SimulatedReplica {
             membership,
             applicationFactory.apply(factory.getInterceptor()),
             () -> process::execute,
-            ExecutionSettings.DEFAULT,
+            ExecutionSettings.DEFAULT.withClusterRecord(() -> clusterRecord),
             settings.engine(),
             memory);
     process.execute(
@@ -157,6 +159,11 @@ public final class SimulatedReplica {
   /** Passes each key that the replica acquires from now on to {@code listener}. */
   public void setAcquisitionListener(Consumer<String> listener) {
     acquisitionListener = listener;
+  }
+
+  /** Stands for a poll of the {@code cluster} object that has read {@code record}. */
+  public void setClusterRecord(ClusterRecord record) {
+    process.execute(() -> clusterRecord = record);
   }
 
   public void setViewFilter(ViewFilter filter) {

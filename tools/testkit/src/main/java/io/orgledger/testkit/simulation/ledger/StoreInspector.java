@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads exactly what is saved at the current instant of a simulation, with no fault or latency. */
-final class StoreInspector {
+public final class StoreInspector {
   private static final int LIST_PAGE_SIZE = 1_000;
 
   /** A second event queue, so that no event of the simulation runs during a read. */
@@ -36,7 +36,7 @@ final class StoreInspector {
   }
 
   /** Returns the product's store reader, running in a simulated process. */
-  static StoreReader createReader(Scheduler process, ObjectStore store) {
+  public static StoreReader createReader(Scheduler process, ObjectStore store) {
     var worker =
         new StoreWorker(
             process,
