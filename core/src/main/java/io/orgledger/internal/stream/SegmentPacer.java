@@ -15,7 +15,10 @@ import java.util.TreeMap;
  * says nothing about the link, and no further segment repeats its batches.
  */
 final class SegmentPacer {
-  /** Bounds the number of puts in flight times their latency: 4 at 100 ms, and 1 above 200 ms. */
+  /** The p99 of a put to S3 Standard. Only a higher latency is a sign of a queue. */
+  private static final long UNCONGESTED_LATENCY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Bounds the number of puts in flight times that latency, which leaves 1 above 200 ms. */
   private static final long MAX_TOTAL_LATENCY_NANOS = MILLISECONDS.toNanos(400);
 
   private static final int HEDGE_LATENCY_FACTOR = 2;
@@ -41,8 +44,9 @@ final class SegmentPacer {
       return true;
     }
     long oldestAgeNanos = nowNanos - startNanosBySlot.firstEntry().getValue();
-    return (startNanosBySlot.size() + 1) * Math.max((long) averageLatencyNanos, oldestAgeNanos)
-        <= MAX_TOTAL_LATENCY_NANOS;
+    long latencyNanos = Math.max((long) averageLatencyNanos, oldestAgeNanos);
+    return latencyNanos <= UNCONGESTED_LATENCY_NANOS
+        || (startNanosBySlot.size() + 1) * latencyNanos <= MAX_TOTAL_LATENCY_NANOS;
   }
 
   long getNanosSinceLastStart(long nowNanos) {
