@@ -84,3 +84,22 @@ Six real replicas at 2,250 writes/s ran with and without `bench --s3-limits` at 
 
 The kill misses the target of 1.15 times in two of three pairs. The handshakes of the takeovers' new connections are the likely cause, but no profile was taken.
 Before the shorter wait for a resend, the ratios were 1.21 for a handoff, and 1.63 and 1.03 for a kill. At a load average near 100 they were 1.09, 0.86 and 1.69 for a kill.
+
+## With the commit stream
+
+[Its congestion control](../commit/stream-congestion.md) changed the figures for throttling and a saturated link. `simulate --seed 31 --deploy 16 --restarts 4 --faults crash,pause,crash,third`, p99 in ms:
+
+| | Steady | Deploy | Handoff | Bracketed | Each crash | Pause | A third | Slowest write of the deploy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Without limits | 110 | 106 | 111 | 120 | 222; 247 | 1,400 | 1,244 | 173 |
+| `--s3-limits` | 97 | 108 | 110 | 117 | 221; 239 | 1,370 | 1,260 | 267 |
+
+Four real replicas, two emulators and the generator shared four cores of a busy machine. Runs of `failover.sh kill` alternated, two at 1,200 writes/s and then two at 500:
+
+| p99, ms | Without | With `--s3-limits` |
+| --- | --- | --- |
+| Before the fault | 103; 98; 103; 90 | 103; 89; 97; 101 |
+| First second after the kill | 819; 1,188; 487; 610 | 1,442; 1,036; 893; 635 |
+
+The kill still misses 1.15 times in two of four pairs. Only the real runs have TLS, so the handshakes of both sides remain the likely cause, and there is still no profile.
+Netty's defaults already enable the resumption of sessions. Not tried: connections that are opened ahead without a request, which costs CPU but no money, and handshakes in the warm-up.

@@ -7,6 +7,8 @@ import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Eight replicas that share a commit stream. Root commits alone need 190 puts a second, at a p99 of
@@ -39,15 +41,33 @@ class StreamFleetTest {
         .isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 500000", "3, 420000", "4, 350000"})
+  void savesWritesFasterThanRootCommitsOnCappedLink(long seed, long uploadBytesPerSecond) {
+    PhaseStatistics roots =
+        runOnCappedLink(seed, uploadBytesPerSecond, /* commitStreamEnabled= */ false);
+    PhaseStatistics stream =
+        runOnCappedLink(seed, uploadBytesPerSecond, /* commitStreamEnabled= */ true);
+
+    assertThat(stream.getFailedWriteCount()).isZero();
+    assertThat(stream.getAllWrites().getPercentileMillis(50))
+        .isLessThan(roots.getAllWrites().getPercentileMillis(50));
+  }
+
   private static long countFailedWritesOnCappedLink(boolean commitStreamEnabled) {
+    return runOnCappedLink(1, /* uploadBytesPerSecond= */ 600_000, commitStreamEnabled)
+        .getFailedWriteCount();
+  }
+
+  private static PhaseStatistics runOnCappedLink(
+      long seed, long uploadBytesPerSecond, boolean commitStreamEnabled) {
     var fleet =
         new FleetSimulation(
-            1, new FleetSettings(4, 200, 250, Duration.ZERO, commitStreamEnabled), 1);
+            seed, new FleetSettings(4, 200, 250, Duration.ZERO, commitStreamEnabled), 1);
     fleet.runSteadyLoad(Duration.ofSeconds(2));
     fleet.getStore().setRequestTimeout(Duration.ofSeconds(3));
-    fleet.getStore().setLimits(new ServiceLimits(0, 0, 0, 0, /* uploadBytesPerSecond= */ 600_000));
-    Phase capped = fleet.runSteadyLoad(Duration.ofSeconds(35));
-    return capped.writes().getFailedWriteCount();
+    fleet.getStore().setLimits(new ServiceLimits(0, 0, 0, 0, uploadBytesPerSecond));
+    return fleet.runSteadyLoad(Duration.ofSeconds(35)).writes();
   }
 
   @Test
