@@ -5,7 +5,7 @@
 #   benchmarks/key-count.sh [further flags of orgledger bench]
 #
 #   RATE               writes per second (375); each key is preloaded with a day of their ids
-#   WARM_UP, DURATION  45m and 30m, so that checkpoints have their steady rate
+#   WARM_UP, DURATION  45m and 30m, which cover loads but few checkpoints; see `orgledger model --cost`
 #   KEY_SIZE_SCALE     the default of 1 preloads 7 GB
 #   LAUNCHER           see bench.sh
 set -euo pipefail

@@ -77,6 +77,10 @@ final class PagedKeyState implements KeyState {
   private final PageLifecycle lifecycle;
   private Layout layout;
   private long layoutHeapBytes;
+
+  /** A copy of the reader's value, which spares the scan of all keys two cache misses. */
+  private long recentFilterBytes;
+
   private long baseVersion;
   private long version;
   private long vacantVersion;
@@ -118,7 +122,7 @@ final class PagedKeyState implements KeyState {
     this.baseVersion = buffer.getLastVersion();
     advanceTo(buffer);
     idReader.setErasedVersion(buffer.getErasure().getVersion());
-    idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(now));
+    updateIdRuns(now);
     if (!buffer.getFormat1ErasureSearched()) {
       var search = new Format1ErasureSearch(key, pages, this::addFormat1Erasure);
       search.searchRecords(ids.getRecords());
@@ -126,6 +130,11 @@ final class PagedKeyState implements KeyState {
         format1Search = search;
       }
     }
+  }
+
+  private void updateIdRuns(TimeBounds now) {
+    idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(now));
+    recentFilterBytes = idReader.getRecentFilterBytes();
   }
 
   private void advanceTo(Delta delta) {
@@ -353,7 +362,7 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public long getRecentFilterBytes() {
-    return idReader.getRecentFilterBytes();
+    return recentFilterBytes;
   }
 
   @Override
@@ -735,7 +744,7 @@ final class PagedKeyState implements KeyState {
     boolean hasFlushed = result.layout().root() != layout.root();
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
-    idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(pages.readTime()));
+    updateIdRuns(pages.readTime());
     entries.rebase(savedVersion, result.items(), hasFlushed);
     ids.rebase(result.flushedIdCount(), bufferedIdBytes);
   }
