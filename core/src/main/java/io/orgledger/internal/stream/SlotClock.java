@@ -9,8 +9,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * for the messages (journal/decisions/commit/slot-timing.md).
  */
 final class SlotClock {
-  /** At $5 per million puts, segments then cost at most $0.067 per million writes. */
-  private static final int MIN_WRITES_PER_PUT = 75;
+  /** At $5 per million puts, segments then cost at most $0.05 per million writes. */
+  private static final int MIN_WRITES_PER_PUT = 100;
 
   /** Each attachment costs two messages per put, so a writer has at most 2,000 a second. */
   private static final long NANOS_PER_ATTACHMENT = MILLISECONDS.toNanos(1);
