@@ -14,10 +14,10 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
-| [commit-path](decisions/commit/commit-path.md) | Commit interval, hedging, spill size and checkpoint period | Current for root commits |
+| [commit-path](decisions/commit/commit-path.md) | Commit interval, hedging, spill size and checkpoint period | Current for root commits. Its checkpoint period is superseded by [cost](decisions/store/cost.md) |
 | [commit-stream](decisions/commit/commit-stream.md) | Replicas share one put through a commit stream | Extended by [stream-by-default](decisions/commit/stream-by-default.md) |
 | [erasure](decisions/commit/erasure.md) | An erasure deletes every copy, and survives crashes | Current |
-| [late-put-after-erasure](decisions/commit/late-put-after-erasure.md) | Placeholders and tombstones keep delayed puts from storing erased content | Current |
+| [late-put-after-erasure](decisions/commit/late-put-after-erasure.md) | Placeholders and tombstones keep delayed puts from storing erased content | Current. [cost](decisions/store/cost.md) exempts id pages without results |
 | [log-layout](decisions/commit/log-layout.md) | Runs are written from memory, never read back | Current |
 | [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
 | [slot-timing](decisions/commit/slot-timing.md) | The slot interval follows the load of a group | Current |
@@ -126,6 +126,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
+| [cost](decisions/store/cost.md) | The bill by cause; checkpoints of full buffers, id pages without placeholders, truncated filters | Current |
 | [shard-layout](decisions/store/shard-layout.md) | Each shard records its position | Current |
 | [store-addresses](decisions/store/store-addresses.md) | Requests are spread over the store's IP addresses | Current |
 | [store-concurrency](decisions/store/store-concurrency.md) | A concurrency limit that ignores random throttling | Current |
