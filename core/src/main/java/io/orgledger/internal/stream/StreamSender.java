@@ -64,7 +64,7 @@ public final class StreamSender {
    * A log in its own stream commits roots this many times as often. If its process dies, nobody
    * answers a close, and the seal must read every segment since the last root.
    */
-  private static final int OWN_STREAM_ROOT_FACTOR = 4;
+  public static final int OWN_STREAM_ROOT_FACTOR = 4;
 
   private enum State {
     DETACHED,

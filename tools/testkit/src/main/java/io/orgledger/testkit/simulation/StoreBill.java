@@ -13,6 +13,7 @@ import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.Uploader;
+import io.orgledger.internal.stream.StreamSender;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.audit.IdPages;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
@@ -91,9 +92,13 @@ public final class StoreBill {
 
   private RequestCause classifyRootPut(StoreRequest put) {
     Long previousNanos = lastPutNanosByRoot.put(put.name(), world.getNanos());
-    return previousNanos != null
-            && world.getNanos() - previousNanos >= MIN_PERIODIC_ROOT_GAP_NANOS
-            && decodeFrame(ObjectFormat.ROOT, put.body(), Root.parser()).hasAttachment()
+    Root root = decodeFrame(ObjectFormat.ROOT, put.body(), Root.parser());
+    boolean isOwnStream = root.getAttachment().getWriterLogId() == root.getLogId();
+    long minGapNanos =
+        MIN_PERIODIC_ROOT_GAP_NANOS / (isOwnStream ? StreamSender.OWN_STREAM_ROOT_FACTOR : 1);
+    return root.hasAttachment()
+            && previousNanos != null
+            && world.getNanos() - previousNanos >= minGapNanos
         ? RequestCause.PERIODIC_ROOTS
         : RequestCause.FALLBACK_ROOTS;
   }

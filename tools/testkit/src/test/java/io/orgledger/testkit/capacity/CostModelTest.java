@@ -22,8 +22,9 @@ class CostModelTest {
     Map<RequestCause, Double> costs =
         createModel(new Workload(4, 400, 0, 1500), 0).measureFleetCosts();
 
+    // The interval is 2 s, and 0.5 s for the log of the stream writer.
     assertThat(costs.get(RequestCause.PERIODIC_ROOTS))
-        .isCloseTo(4 * 0.5 * PUT_PRICE / 1500, withinPercentage(10));
+        .isCloseTo((3 * 0.5 + 2) * PUT_PRICE / 1500, withinPercentage(10));
     assertThat(costs.get(RequestCause.RUN_PLACEHOLDERS))
         .isCloseTo(costs.get(RequestCause.RUNS), withinPercentage(10));
     assertThat(costs).containsKey(RequestCause.SEGMENTS).doesNotContainKey(RequestCause.MOVES);
