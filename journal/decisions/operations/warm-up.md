@@ -66,7 +66,7 @@ or 4.5 s after the start. A replica that the fleet needs at once is no standby, 
 
 A new replica on two cores got 940 HTTP writes/s for 2 s, with a store without latency, on a shared machine. The excess is the sum of all latency above 45 ms.
 
-| Traffic begins | Excess, ms | Slowest write, ms | Start, s |
+| Traffic begins | Excess, ms | Slowest write, ms | Start to traffic, s |
 | --- | --- | --- | --- |
 | At the replica's start | 2,688; 15,026 | 100; 151 | 2.4 |
 | **1.5 s later, after the warm-up** | 155; 37 | 58; 53 | 3.9 to 4.0 |
