@@ -38,3 +38,6 @@ The median joiner's core fell from about 75% to 50% busy. **The simulated p99 di
 
 With 16 restarts and the same seed, nearly all writes over 200 ms came from one event. A writer drained, and the new stream opened on the first member in rendezvous order.
 That member had restarted first, held twice its share of the keys, and was slow for 3 s. A member with a busy core should probably refuse to open a stream.
+
+`simulate --deploy 8 --seed 2 --keys-per-replica 1500 --rate-per-replica 100 --restarts 16 --restart-interval 3s` has most replicas out at once. No write failed, but the slowest took 11.4 s before this change and 12.2 s after it.
+Nearly all long steps of a takeover with a waiting call were waits for a permit, most often with 189 to 191 of the 192 in use. A head read that only finds the holder needs such a permit, and the grants of drains can hold them all.
