@@ -32,3 +32,8 @@ A busy writer keeps serving. Its holders move only to a member that is not busy,
 
 My first version announced only the present backlog. A writer lost it with the first holders that left, the others stayed, and its stream was retained as the oldest while it refused all merges:
 22 replicas ended with three streams. A writer now counts as busy for five minutes, and a busy stream is the first to dissolve.
+
+## Real processes
+
+Three replicas on one core each, about 40% busy, with HTTP and Zipf keys at 3,000 writes/s, alternately: p99 95; 87; 90 ms before these changes, and 92; 96; 90 ms after them. So they neither gain nor cost anything
+at that load. A saturated writer was measured only in the simulator.

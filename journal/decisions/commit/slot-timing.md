@@ -21,3 +21,5 @@ Simulated, 16 replicas at 15,000 writes/s in two streams, a tenth of the referen
 
 The interval is the largest of 12 ms, the time of 100 writes (at first 75; see [the bill](../store/cost.md)), and 1 ms for each attachment, and at most 20 ms. The last term bounds the writer's messages. It also keeps the reference
 scale, whose groups have over 20 holders and whose bill has no room, at 20 ms. A quiet fleet stays at 20 ms too. Holders of 0.2.0 assume their own setting, so the interval changes only at feature level 3.
+
+Real processes, 16 replicas at 15,000 writes/s over HTTP, one run of each: the steady p99 fell from 96 ms to 77 to 83 ms.

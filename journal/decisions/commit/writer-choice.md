@@ -35,3 +35,26 @@ Simulated, 16 replicas at 6,000 writes/s with a quarter of the reference CPU cos
 | It loses its peers | 183 | 183 | 268 | 272 | |
 
 An undisturbed fleet commits 24 roots in that time. After a fall from 15,000 to 3,200 writes/s two streams merged within 2 s, and after the rise they split within 2 s.
+
+### With [shorter slots](slot-timing.md) and [the rules for a busy writer](busy-writer.md)
+
+The other replicas' p99 in the first second, simulated with 16 replicas at 15,000 writes/s in two streams, three seeds: 125 to 131 ms after a kill of a writer, 79 to 85 after a drain, 181 to 192 after a pause, and 167 to 177 after a partition.
+**Real processes miss the target of 250 ms after a kill:** 293 and 373 ms in one run each, on a machine whose host stole CPU time. In the first, a kill of another replica gave 166 ms, so the survivors' recovery work is a part of it. It has no profile yet.
+
+| Simulated fleet | Streams | Time to settle |
+| --- | --- | --- |
+| 3 replicas at 15,600, 900, 27,000 and 8,100 writes/s | 2, 1, 3, 1 | Under 3 s each |
+| 100 reference machines at 37,500, 3,700 and 37,500 writes/s | 5, 3, 5 | 3 to 4 s |
+| 400 reference machines at 150,000 writes/s | 18, with 890 puts/s | 12 s, in which groups leave slow writers: p99 up to 164 ms, and then 101 ms |
+
+## Deploys
+
+With a restart every 4 s, restarted members stay joining, and after one pass none was joined. Only joined members could write a stream, so the fleet ended on roots. Joining members now may, after the joined ones.
+Twenty simulated restarts of 16 replicas then cause no fallback, 9 root commits a second as without a deploy, and a p99 of 78 to 80 ms.
+
+Real processes reach 75 to 89 ms for the first seven restarts, and **miss the target later**, with 130 to 240 ms. Their p50 rises too, as requests take more hops through young JVMs.
+In a traced deploy of four replicas on four cores, the commit path had a p99 of 103 ms and the clients 195 ms. I had suspected the collector, but the young pauses of a restarted replica took 20 to 40 ms every 7 s, too rarely for a p99.
+The single writes of over a second that the simulator shows [wait outside the commit path](../../bugs/open/write-waits-at-target.md).
+
+Open: a new stream opens on the first joined member in rendezvous order. Late in a deploy that one has twice its share of keys and drains soon, and its core can saturate for the 3 s until its holders move on.
+A member that restarted a minute ago would be the best writer.
