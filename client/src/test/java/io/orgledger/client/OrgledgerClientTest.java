@@ -251,7 +251,9 @@ class OrgledgerClientTest {
     try {
       assertThat(submitWrite(client, key, LONG_TIMEOUT).status()).isEqualTo(Status.SAVED);
 
-      assertThat(successorReplica.hints.take())
+      PrefetchHint hint = successorReplica.hints.take();
+      assertThat(hint.getIdHigh()).isNotZero();
+      assertThat(hint.toBuilder().clearIdHigh().clearIdLow().build())
           .isEqualTo(PrefetchHint.newBuilder().setKey(key).setLogId(owner.member.logId()).build());
     } finally {
       resumed.release();
