@@ -44,8 +44,9 @@ class ReplicaRefusalTest {
       blocked.await();
       Duration shortTimeout = Duration.ofNanos(1);
       CompletableFuture<WriteResult<Long>> expired = replica.submit(createWrite(), shortTimeout);
+      // The watchdog removes expired requests, so the ones that fill the queue must not expire.
       for (int count = 0; count < 4000; count++) {
-        unused = replica.submit(createWrite(), shortTimeout);
+        unused = replica.submit(createWrite(), TIMEOUT);
       }
 
       WriteResult<Long> refused = replica.submit(createWrite(), TIMEOUT).join();
