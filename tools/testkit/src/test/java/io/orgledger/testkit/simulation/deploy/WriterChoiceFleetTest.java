@@ -80,11 +80,14 @@ class WriterChoiceFleetTest {
     simulation.runSteadyLoad(Duration.ofSeconds(4));
     assertThat(simulation.countStreams()).isEqualTo(expectedCount);
     long grantCount = simulation.sumMetric("stream_grants_total");
+    long startRootCount = simulation.sumMetric(ROOT_COUNT);
 
     simulation.runSteadyLoad(Duration.ofSeconds(4));
 
     assertThat(simulation.countStreams()).isEqualTo(expectedCount);
     assertThat(simulation.sumMetric("stream_grants_total")).isPositive().isEqualTo(grantCount);
+    // A log commits a root every 2 s, or every 0.5 s if it is in its own stream.
+    assertThat(simulation.sumMetric(ROOT_COUNT) - startRootCount).isLessThanOrEqualTo(2 * 12 + 8);
   }
 
   private static FleetSimulation startFleet(int replicaCount, int writesPerSecond) {
