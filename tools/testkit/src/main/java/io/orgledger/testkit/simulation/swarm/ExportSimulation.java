@@ -61,11 +61,16 @@ public final class ExportSimulation {
 
   /** Runs {@code seed}, and throws at a violation. */
   public static List<Export> run(long seed) {
-    return new ExportSimulation(seed).runExports();
+    return run(seed, Duration.ZERO);
   }
 
-  private List<Export> runExports() {
-    var transfers = new TransferWorkload(cluster, sampler);
+  /** Like {@link #run(long)}, with handlers that answer {@code extraAnswerDelay} later. */
+  public static List<Export> run(long seed, Duration extraAnswerDelay) {
+    return new ExportSimulation(seed).runExports(extraAnswerDelay);
+  }
+
+  private List<Export> runExports(Duration extraAnswerDelay) {
+    var transfers = new TransferWorkload(cluster, sampler, extraAnswerDelay);
     var processes = new ProcessFaults(cluster, sampler);
     var faults =
         new FaultInjector(cluster, sampler, processes, new BlockingFaults(cluster, sampler));

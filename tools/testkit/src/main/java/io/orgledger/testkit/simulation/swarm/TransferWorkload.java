@@ -76,10 +76,12 @@ final class TransferWorkload {
   private final SimulatedWorld world;
   private final Sampler sampler;
   private final Duration meanGap;
+  private final Duration extraAnswerDelay;
   private long transferCount;
 
   /** Registers the application with a cluster that has no replica yet. */
-  TransferWorkload(SimulatedCluster cluster, Sampler sampler) {
+  TransferWorkload(SimulatedCluster cluster, Sampler sampler, Duration extraAnswerDelay) {
+    this.extraAnswerDelay = extraAnswerDelay;
     this.cluster = cluster;
     this.sampler = sampler;
     world = cluster.getWorld();
@@ -117,17 +119,18 @@ final class TransferWorkload {
     long number = delivery.message();
     var answer = new CompletableFuture<Empty>();
     runAfterDelay(
+        Duration.ZERO,
         () ->
             submitWrite(
                 KEYS.get((int) (number % KEYS.size())),
                 CREDIT,
                 number,
-                () -> runAfterDelay(() -> answer.complete(Empty.INSTANCE))));
+                () -> runAfterDelay(extraAnswerDelay, () -> answer.complete(Empty.INSTANCE))));
     return answer;
   }
 
-  private void runAfterDelay(Runnable task) {
-    world.schedule(sampler.sampleMillis(1, 3000).toNanos(), task);
+  private void runAfterDelay(Duration extraDelay, Runnable task) {
+    world.schedule(sampler.sampleMillis(1, 3000).plus(extraDelay).toNanos(), task);
   }
 
   private void submitWrite(String key, Command<Long, Long> command, long number, Runnable onSaved) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.testkit.simulation.swarm.ExportSimulation;
 import io.orgledger.testkit.simulation.swarm.ExportSimulation.Export;
 import io.orgledger.testkit.simulation.swarm.ExportSimulation.Verdict;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -33,5 +34,17 @@ class ExportScenarioTest {
     assertThat(counts.get(new Export(1, Verdict.ACCEPTED)))
         .as("accepted exports behind a barrier")
         .isGreaterThan(4 * refusedCount);
+  }
+
+  /** No answer arrives during a seed, so only the starts of attempts show a transfer. */
+  @Test
+  void acceptsOnlyConsistentCutsWhileAnswersAreLate() {
+    assertThat(
+            LongStream.rangeClosed(1, 60)
+                .mapToObj(seed -> ExportSimulation.run(seed, Duration.ofMinutes(10)))
+                .flatMap(exports -> exports.stream())
+                .map(Export::verdict)
+                .toList())
+        .contains(Verdict.ACCEPTED, Verdict.REFUSED_INCONSISTENT);
   }
 }
