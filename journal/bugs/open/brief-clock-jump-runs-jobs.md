@@ -25,7 +25,7 @@ replica's readings counts, since any other may be from before a stop. A replica 
 **The hold after a jump of both clocks was built and undone.** In e0a0b151, such a jump counted only once it had lasted for a minute. Until then, timers fired by the
 earlier time, and a jump of over a minute disputed the time. That passed `firesNoTimerEarlyDuringBriefJumpOfAllClocks` for jumps of 5 and 55 s. It was undone for two reasons:
 
-- A jump of 5 s cannot be told from a step that must take effect within 3 s: for those 3 s, their readings are the same. The fault cases W9 and W11 step both clocks,
+- A jump of 5 s cannot be told from a step that must take effect within 3 s: for those 3 s, their readings are the same. Two fault tests step both clocks,
   and expect writes after 2 s and runs after 3 s. They failed.
 - The hold refused invoices for a minute after every real step, and delayed job writes and webhooks as long.
 
@@ -34,7 +34,7 @@ earlier time, and a jump of over a minute disputed the time. That passed `firesN
 | Timers wait 10 s after a jump | Covered only shorter jumps. It also slowed the simulator, which skips time by moving the wall clocks |
 | For a minute after a start, timers stop 3 minutes after a slower time in the object `clock` | In e0a0b151, undone with the hold. After every stop of all replicas for over 3 minutes, overdue timers waited for a minute |
 | Also dispute the time for a minute after a start that the object `clock` does not explain | Built. After an ordinary stop of 10 minutes, a real replica refused invoices for 60 s. That is far more common than a start within a jump, so it was withdrawn |
-| Also dispute the time if the wall clock is the one ahead at the start | In e0a0b151, undone. W16 starts a replica whose wall clock is 10 minutes ahead, and its job must be accepted |
+| Also dispute the time if the wall clock is the one ahead at the start | In e0a0b151, undone. A fault test starts a replica whose wall clock is 10 minutes ahead, and its job must be accepted |
 | Run a command at each possible time, and refuse it if it uses a due timer or only some runs reject it | Built, and passed 600 seeds. It left the cancellation and `created_at` wrong |
 | Start outbox attempts at the earliest time | If that clock is the wrong one, its correction ages the entry and parks it |
 | Restart delays at the earliest time | The same; seed 564 left a webhook undelivered |
@@ -46,7 +46,7 @@ That includes a wall clock that is behind by less than a stop of all replicas. T
 
 | Inputs | Execution 1 | Execution 2 | Consequence |
 | --- | --- | --- | --- |
-| Both clocks step 30 days ahead, and stay there for 4 s | They were slow, and are now right. The fault case W11 requires the runs by then | They were right, and return after 5 s | The runs of 1 are early in 2. With any other deadline, 2 returns just after it. `firesNoTimerEarlyDuringBriefJumpOfAllClocks` |
+| Both clocks step 30 days ahead, and stay there for 4 s | They were slow, and are now right. A fault test requires the runs by then | They were right, and return after 5 s | The runs of 1 are early in 2. With any other deadline, 2 returns just after it. `firesNoTimerEarlyDuringBriefJumpOfAllClocks` |
 | At the start, the wall clock is at the cluster's time T, and the store at T plus a day | It is T, and the store is ahead | A day has passed, and the wall clock stopped with the replicas | Any time given to a command is wrong in one, so only the refusal is right in both. `ignoresStoreThatIsAheadAtTheStart` |
 
 The tests named there are expected failures. In the second row, a job that is due at T runs, so that one wrong clock does not stop the billing. Its time is right in both executions,

@@ -28,7 +28,7 @@ and do change the order of events.
 
 ### `execution` and `state`
 
-Once the round's features were in, `execution` had four class cycles, of 8, 2, 2 and 2 classes, and `state` had one of 12. Most edges were a helper that took
+After further features, `execution` had four class cycles, of 8, 2, 2 and 2 classes, and `state` had one of 12. Most edges were a helper that took
 its caller as a parameter to reach one field, or a type nested in the wrong class. Three classes had two jobs:
 
 | Class | Second job | Now in |
