@@ -1,6 +1,6 @@
 # A key stays unavailable if its head is deleted during a takeover and then restored (open)
 
-**Found by** simulator seed 990632 at commit 05f493b9, as a violation of promise 5. No write is lost, and no answer is wrong.
+**Found by** simulator seed 990632 at commit 05f493b9, as a violation of promise 5. No write is lost, and no answer is wrong. Three of 20,000 further seeds had the same symptoms: a report of an absent head, and then repeated forwards to the holder.
 
 **Trace.** The fault `DELETED_HEAD` hides the head. A successor's head put is accepted, but its response is lost, and the resend is rejected. The read-back finds no head, so the takeover reports damage and ends.
 After the restoration the head names the successor's open log, which has no round for the key. A later join makes another replica the key's target. That replica forwards each request to the holder that the head names,

@@ -36,3 +36,12 @@ None of the differences exceeds the noise. `SlowLinkTransferTest` passes unchang
 **Wrong guess.** The whole build exported in 6.0, 6.0 and 6.9 s against 5.6, 5.1 and 6.2 s for 04821e5a, and the new limiter was the first suspect. The second row excludes it.
 
 **Cost.** An object that nothing requests again counts as failing for 15 s instead of 10. After a latency spike, the head limit no longer resets when idle: it grows from at least 64 by a quarter in each round trip with a queue.
+
+## What a further store must change
+
+A store implements `StoreDialect`, and is chosen in `Bucket.openShard`. These parts still assume S3 or one bucket:
+
+- `Bucket` builds one `S3Signer`, and `StoreLocation` accepts only `s3://` and AWS credentials.
+- `HttpObjectStore` adds `Content-Length` after signing, and Azure's Shared Key signs that header.
+- A store that bypasses the replica's `StoreHealth` is invisible to health checks, retry queues and the check for versioning.
+- `SlotStore` is a class over one `StoreClient`. Outside it, `SegmentCollector`, `LogRetirer` and `fsck` find slots in a listing of the log's prefix, and `FencedUploadStore` recognizes them by name.

@@ -81,6 +81,7 @@ three clocks and expire by the earliest. Nothing else reads that object now, and
 - **Every use takes the start.** Delays did too in the first draft. A host that stepped back 10 minutes would then restart a delay, and its correction fire the timer early.
 - **Checking both ends of the interval suffices for a timestamp.** A seed of another branch rejected a current event for good, and was not replayed. With the host 50 days behind and the store 50 days ahead, that is what the check at both ends does.
 - **The ledger's own tolerance could stay at one minute.** It discards a collection's first attempt time that lies in the future. A settlement on a holder whose store was 3 minutes behind therefore lost that time, and the next `collect` was rejected with `confirmation_required` (2 of about 1,000 seeds). The tolerance now exceeds the default skew bound; `CollectionClockSkewTest` has both sides.
+- **A time that is early does no harm to an edit.** Seed 81005392 undid a job's change of zone on a holder that was 142 s behind. That restored a run from the job's cancelled period, and issued its invoice. Within the skew bound, the time of a job's edit is now at least that of its previous edit (`JobClockSkewTest`). A new job can still get a run that is up to the skew in the past.
 - **The store's last date could serve as the start during an outage**, with no extrapolation. On paper, correct clocks would then store times that are minutes early.
 
 **Tests.** `TimeSourceTest`, `ClockStepTest`, `ClockStepScenarioTest`, `StartupClockTest`, `ClusterClockTest`, and the mutants `clocks/`.

@@ -23,9 +23,9 @@ import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
+import io.orgledger.ledger.value.Timestamps;
 import io.orgledger.ledger.webhook.DeduplicationWindow;
 import io.orgledger.ledger.webhook.Deliveries;
-import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class InvoiceCollection {
   /** The code in the {@code last_error} of a delivery whose "paid" was not accepted. */
   private static final String AMOUNT_MISMATCH = "amount_mismatch";
-
-  /**
-   * Exceeds the default maximum clock skew of 15 minutes, by which a transaction's time may be
-   * behind. The deduplication window leaves four hours for such an error.
-   */
-  private static final Duration MAX_CLOCK_OFFSET = Duration.ofMinutes(16);
 
   static final Outbox<Webhook, CollectionAnswer> OUTBOX =
       Outbox.of(
@@ -157,7 +151,7 @@ final class InvoiceCollection {
 
   /** If so, one of two clocks was wrong, and {@code time} gives no age. */
   private static boolean isInFuture(Transaction transaction, Instant time) {
-    return time.isAfter(transaction.getTime().plus(MAX_CLOCK_OFFSET));
+    return time.isAfter(transaction.getTime().plus(Timestamps.MAX_CLOCK_LAG));
   }
 
   private static Invoice enqueueCollection(

@@ -27,6 +27,7 @@ import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
+import io.orgledger.ledger.value.Timestamps;
 import io.orgledger.ledger.value.WorkStatuses;
 import java.time.Instant;
 import java.util.Arrays;
@@ -150,9 +151,18 @@ public final class Jobs {
     if (timer != null) {
       alignTimers(transaction, timer, previous);
     }
-    Job.Builder edited = new JobEdit(previous, definition, now).apply(failed);
+    Job.Builder edited =
+        new JobEdit(previous, definition, getEditTime(previous, now)).apply(failed);
     RunClaimStore.openClaims(transaction, previous).applyEdit(edited.build());
     return storeJob(transaction, edited);
+  }
+
+  /** A holder whose time is behind would otherwise revive runs that the last edit has skipped. */
+  private static Instant getEditTime(Job job, Instant now) {
+    Instant lastEditTime = Instant.ofEpochMilli(job.getUpdatedAtMillis());
+    return lastEditTime.isAfter(now) && !lastEditTime.isAfter(now.plus(Timestamps.MAX_CLOCK_LAG))
+        ? lastEditTime
+        : now;
   }
 
   /** A run that is quarantined, or that an old holder refused, has an error but has not failed. */
@@ -246,7 +256,7 @@ public final class Jobs {
         transaction,
         JobRuns.setDefinitionRun(job.toBuilder(), JobRuns.findDefinitionRun(job))
             .setStatus(WorkStatus.WORK_STATUS_CANCELLED)
-            .setUpdatedAtMillis(transaction.getTime().toEpochMilli())
+            .setUpdatedAtMillis(getEditTime(job, transaction.getTime()).toEpochMilli())
             .clearNextRunAtMillis());
   }
 

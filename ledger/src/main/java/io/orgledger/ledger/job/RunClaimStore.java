@@ -77,7 +77,7 @@ interface RunClaimStore {
               .toList();
       if (!claims.isEmpty()) {
         claims.forEach(claim -> transaction.delete(getName(claim)));
-        new ClaimEdit(job, edited, transaction.getTime())
+        new ClaimEdit(job, edited, Instant.ofEpochMilli(edited.getUpdatedAtMillis()))
             .moveClaims(claims)
             .forEach(this::addClaim);
       }

@@ -1,11 +1,18 @@
 package io.orgledger.ledger.value;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 
 /** RFC 3339 times, parsed by position because every usage event has one. */
 public final class Timestamps {
+  /**
+   * Exceeds the default maximum clock skew of 15 minutes, by which a transaction's time may be
+   * behind. A stored time that is further in the future came from a clock that was ahead.
+   */
+  public static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(16);
+
   public static final long QUARTER_HOUR_MILLIS = 900_000;
 
   private static final int SECONDS_END = "2027-01-07T10:00:00".length();
