@@ -1,0 +1,52 @@
+# The runs of release 0.3.0
+
+All runs had 16 replicas on an otherwise idle virtual machine with 32 cores, 80,000 uniform keys with `KEY_SIZE_SCALE=0.05`, and 15,000 HTTP writes a second. Latencies are in ms. No write failed, and every total was exact.
+"Steal" is the core-seconds for which the machine waited for its host in a run, including its preparation.
+
+## While the commit path changed
+
+One run each, so these show only large effects. The deploys had 15, 20 and 20 restarts.
+
+| Commit | What it adds | Steady p99 | Bracketed handoff p99 | Steal in the deploy | Kill p99 | Third killed, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| d78e5b15 | The stream by default | 96 | 156 | 24 | 1,122 | 1,999 |
+| 2622205e | Writes in the head put, the early fence, the choice of writer, 12 ms slots | 78 | 177 | 216 | 434 for a writer, 344 for another | 1,786 |
+| 98a9f374 | Huge pages, a shorter relay wait, shared fences | 77 | 189 | 311 | 532 for a writer, with a steal of 246 | 1,171 |
+
+In the last two deploys the p99 of each second was 75 to 110 for the first seven restarts, and then grew to 130 to 360. In the last, the p50 grew from 45 to 70. Steal was the first suspect, but the growth followed the restarts.
+Drains use all of the successors' pace, so no joiner finishes, and each write took further hops: see [routing in a quick deploy](../decisions/ownership/quick-deploy-routing.md).
+
+## 04821e5a against 898597de
+
+Alternately, in this order, with the benchmark of 898597de in both builds. Each deploy had 32 restarts and over 10,000 bracketed writes. Only 898597de has a stream writer to kill.
+
+| Figure | Old | New | Old | New | Old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steal | 52 | 6 | 7 | 72 | 191 | 20 |
+| `bracketed_handoff` p99 | 191 | 121 | 184 | 139 | 401 | 121 |
+| `handoff` p99 | 175 | 103 | 174 | 121 | 356 | 103 |
+| p99 of unmoved keys | 166 | 97 | 167 | 109 | 334 | 97 |
+| p99 of the writes that a release blocked | 253 | 192 | 258 | 220 | 553 | 181 |
+| Slowest write | 518 | 1,012 | 602 | 569 | 1,106 | 1,114 |
+| Replica CPU per write, µs | 903 | 983 | 914 | 1,080 | 1,071 | 954 |
+| Heap after a collection, MB | 325 | 396 | 357 | 392 | 323 | 405 |
+| Slowest start | 2,458 | 3,248 | 2,563 | 4,163 | 3,474 | 3,120 |
+| Kill, first second, p50 | 211 | 98 | 224 | 89 | 228 | 101 |
+| Kill, first second, p99 | 664 | 311 | 627 | 287 | 725 | 338 |
+
+- **The handoff p99 misses 100 ms by two parts.** The deploy raises the p99 of unmoved keys from 80 to 97, and bracketed writes add 24. Over 40% of the bracketed writes are blocked by a release, and wait for its commit and the head put.
+- **The worst seconds follow the 16th restart**, when every replica is a joiner: the p99 is 120 to 200 there, and mostly under 100 before.
+- **These deploys measure drains.** They had at most 88 join moves, against 276,000 or more drain moves. A slower deploy, in which joins finish, was not run.
+- **Heap, CPU and the slowest write did not improve.** The heap is 35 to 82 MB larger. The slowest writes were not traced; [one cause](../bugs/open/write-waits-at-target.md) shows in the simulator.
+- The store's own thread (34ef1475) and the routing change are both new in this comparison, so neither has its own figure here.
+
+## 20,000 fresh simulator seeds
+
+Seeds from 81000000 at b94b91a6 acknowledged 3.5 million writes. None lost a write or applied one twice, and six failed another check.
+
+| Seeds | Cause |
+| --- | --- |
+| 81001002, 81008931, 81011213 | The symptoms of [a head that is deleted during a takeover](../bugs/open/head-deleted-during-takeover.md) |
+| 81005392 | An edit on a holder whose clock was behind revived a job's run. [Fixed](../decisions/time/clocks.md) |
+| 81005380 | The host's clock and the store's were both 10 minutes behind, so a period end was rejected as in the future. The simulator should not expect an answer with two wrong clocks |
+| 81012919 | A replica at its key limit refused a new key, which the check allows. The last attempt timed out first, and the check does not recognize that answer |
