@@ -28,6 +28,20 @@ public final class StoreOptions {
   List<String> endpoints = new ArrayList<>();
 
   @Option(
+      names = "--zonal-store",
+      split = ",",
+      paramLabel = "s3://BUCKET/PREFIX",
+      description = "Three zonal buckets, each in another zone, in which replicas save writes.")
+  List<String> zonalUrls = new ArrayList<>();
+
+  @Option(
+      names = "--zonal-endpoint",
+      split = ",",
+      paramLabel = "URL",
+      description = "The endpoint of all zonal buckets, or one for each. Default: --endpoint.")
+  List<String> zonalEndpoints = new ArrayList<>();
+
+  @Option(
       names = "--cluster-id",
       paramLabel = "ID",
       description = "Refuse a store that does not hold this cluster, and never create one.")
@@ -83,6 +97,8 @@ public final class StoreOptions {
         StoreLocation.newBuilder().setDirectMinioAllowed(directMinioAllowed);
     urls.forEach(builder::addUrl);
     endpoints.forEach(builder::addEndpoint);
+    zonalUrls.forEach(builder::addZonalUrl);
+    zonalEndpoints.forEach(builder::addZonalEndpoint);
     if (clusterId != null) {
       builder.setClusterId(clusterId);
     }

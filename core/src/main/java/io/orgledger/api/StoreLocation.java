@@ -23,6 +23,9 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
  *
  * <p>Several URLs or endpoints make a sharded store. The number and order of its shards are fixed
  * when the cluster is created; a later process with another layout is refused.
+ *
+ * <p>Three optional zonal buckets hold the commit streams, which lowers the latency of writes. See
+ * docs/zonal.md.
  */
 public final class StoreLocation {
   private static final Pattern URL_PATTERN =
@@ -33,7 +36,10 @@ public final class StoreLocation {
   /** S3 limits a name to 1,024 bytes, and those of the longest keys and replicas need the rest. */
   private static final int MAX_PREFIX_BYTES = 255;
 
+  private static final int ZONAL_BUCKET_COUNT = 3;
+
   private final List<Shard> shards;
+  private final List<Shard> zonalBuckets;
   private final @Nullable String clusterId;
   private final @Nullable String region;
   private final @Nullable AwsCredentialsProvider credentialsProvider;
@@ -55,8 +61,9 @@ public final class StoreLocation {
     }
   }
 
-  private StoreLocation(Builder builder, List<Shard> shards) {
+  private StoreLocation(Builder builder, List<Shard> shards, List<Shard> zonalBuckets) {
     this.shards = List.copyOf(shards);
+    this.zonalBuckets = List.copyOf(zonalBuckets);
     clusterId = builder.clusterId;
     region = builder.region;
     credentialsProvider = builder.credentialsProvider;
@@ -81,6 +88,11 @@ public final class StoreLocation {
   /** Returns the shards, in the order that places objects on them. */
   public List<Shard> getShards() {
     return shards;
+  }
+
+  /** Returns the three zonal buckets, or none. */
+  public List<Shard> getZonalBuckets() {
+    return zonalBuckets;
   }
 
   /** Returns the id that the cluster must have, or null for any. */
@@ -137,6 +149,8 @@ public final class StoreLocation {
   public static final class Builder {
     private final List<Shard> buckets = new ArrayList<>();
     private final List<URI> endpoints = new ArrayList<>();
+    private final List<Shard> zonalBuckets = new ArrayList<>();
+    private final List<URI> zonalEndpoints = new ArrayList<>();
     private @Nullable String clusterId;
     private @Nullable String region;
     private @Nullable AwsCredentialsProvider credentialsProvider;
@@ -151,6 +165,20 @@ public final class StoreLocation {
      * Adds {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX}. A single URL serves all endpoints.
      */
     public Builder addUrl(String url) {
+      buckets.add(parseUrl(url));
+      return this;
+    }
+
+    /**
+     * Adds one of three zonal buckets, {@code s3://BUCKET[/PREFIX]}, each in another availability
+     * zone. A replica with zonal buckets saves its streams' writes in two of them. Default: none.
+     */
+    public Builder addZonalUrl(String url) {
+      zonalBuckets.add(parseUrl(url));
+      return this;
+    }
+
+    private static Shard parseUrl(String url) {
       Matcher matcher = URL_PATTERN.matcher(url.strip());
       if (!matcher.matches()) {
         throw new IllegalArgumentException(
@@ -162,8 +190,7 @@ public final class StoreLocation {
       if (!prefix.isEmpty()) {
         Text.checkIdentifier("the prefix of a store URL", prefix, MAX_PREFIX_BYTES);
       }
-      buckets.add(new Shard(matcher.group(1), prefix.isEmpty() ? "" : prefix + "/", null));
-      return this;
+      return new Shard(matcher.group(1), prefix.isEmpty() ? "" : prefix + "/", null);
     }
 
     /**
@@ -171,6 +198,20 @@ public final class StoreLocation {
      * URLs; otherwise URLs and endpoints are paired in order. Default: Amazon S3.
      */
     public Builder addEndpoint(String endpoint) {
+      endpoints.add(parseEndpoint(endpoint));
+      return this;
+    }
+
+    /**
+     * Adds the server of a zonal bucket, paired as by {@link #addEndpoint}. Default: Amazon S3, or
+     * the store's endpoint if it has exactly one.
+     */
+    public Builder addZonalEndpoint(String endpoint) {
+      zonalEndpoints.add(parseEndpoint(endpoint));
+      return this;
+    }
+
+    private static URI parseEndpoint(String endpoint) {
       URI uri = URI.create(endpoint.strip().replaceFirst("/$", ""));
       if (endpoint.contains("@")) {
         throw new IllegalArgumentException("endpoint must not contain credentials");
@@ -181,8 +222,7 @@ public final class StoreLocation {
         throw new IllegalArgumentException(
             "endpoint must be http://HOST[:PORT] or https://HOST[:PORT], got " + endpoint);
       }
-      endpoints.add(uri);
-      return this;
+      return uri;
     }
 
     /**
@@ -254,6 +294,31 @@ public final class StoreLocation {
      * Returns the location, or throws if it has no bucket or its settings contradict each other.
      */
     public StoreLocation build() {
+      return new StoreLocation(this, pairEndpoints(buckets, endpoints), buildZonalBuckets());
+    }
+
+    private List<Shard> buildZonalBuckets() {
+      if (zonalBuckets.isEmpty() && zonalEndpoints.isEmpty()) {
+        return List.of();
+      }
+      if (zonalEndpoints.isEmpty() && endpoints.size() > 1) {
+        throw new IllegalArgumentException(
+            "zonal buckets need their own endpoints if the store has several, got "
+                + endpoints.size());
+      }
+      List<Shard> paired =
+          zonalBuckets.isEmpty()
+              ? List.of()
+              : pairEndpoints(zonalBuckets, zonalEndpoints.isEmpty() ? endpoints : zonalEndpoints);
+      if (paired.size() != ZONAL_BUCKET_COUNT) {
+        throw new IllegalArgumentException(
+            "a quorum needs %d zonal buckets, got %d URLs and %d endpoints"
+                .formatted(ZONAL_BUCKET_COUNT, zonalBuckets.size(), zonalEndpoints.size()));
+      }
+      return paired;
+    }
+
+    private static List<Shard> pairEndpoints(List<Shard> buckets, List<URI> endpoints) {
       int urlCount = buckets.size();
       int endpointCount = endpoints.size();
       if (urlCount == 0 || (urlCount > 1 && endpointCount > 1 && urlCount != endpointCount)) {
@@ -274,7 +339,7 @@ public final class StoreLocation {
         }
         shards.add(shard);
       }
-      return new StoreLocation(this, shards);
+      return shards;
     }
   }
 }
