@@ -61,12 +61,18 @@ public final class HeadStore {
     return new NextRound(head, ended, finalState);
   }
 
-  /** Starts {@code next} with {@code state}, whose writes at that round the put saves (rule 22). */
+  /**
+   * Starts {@code next} with {@code state}, whose writes at that round the put saves (rule 22).
+   *
+   * @param onDeleted runs in place of {@code callback} if the head is absent, which leaves the
+   *     put's outcome unknown (rule 10)
+   */
   public PendingSwap startRound(
       NextRound next,
       KeyState state,
       long hedgeDelayNanos,
-      Consumer<@Nullable StoredHead> callback) {
+      Consumer<@Nullable StoredHead> callback,
+      Runnable onDeleted) {
     int newWriteCount = Math.toIntExact(state.getVersion() - next.startVersion);
     checkInvariant(
         newWriteCount == 0 || next.allowsWrites(state),
@@ -79,7 +85,17 @@ public final class HeadStore {
             .setNewWriteCount(newWriteCount)
             .setSnapshot(state.encodeSnapshot())
             .build();
-    return putHead(head, next.previousEtag, hedgeDelayNanos, callback);
+    return swapHead(
+        head,
+        next.previousEtag,
+        hedgeDelayNanos,
+        result -> {
+          if (isAbsent(result)) {
+            onDeleted.run();
+          } else {
+            callback.accept(toStoredHead(head, result));
+          }
+        });
   }
 
   /** Returns whether {@link #ensureMarker} must precede the round after {@code ended} (rule 8). */
@@ -134,7 +150,7 @@ public final class HeadStore {
         previousEtag,
         0,
         result -> {
-          if (result instanceof StoreClient.Superseded superseded && superseded.current() == null) {
+          if (isAbsent(result)) {
             onDeleted.accept(() -> putCheckpoint(head, previousEtag, callback, onDeleted));
           } else {
             callback.accept(toStoredHead(head, result));
@@ -178,6 +194,10 @@ public final class HeadStore {
         previousEtag,
         hedgeDelayNanos,
         callback);
+  }
+
+  private static boolean isAbsent(StoreClient.SwapResult result) {
+    return result instanceof StoreClient.Superseded superseded && superseded.current() == null;
   }
 
   private static @Nullable StoredHead toStoredHead(Head head, StoreClient.SwapResult result) {

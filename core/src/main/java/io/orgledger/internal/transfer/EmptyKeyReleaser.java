@@ -118,6 +118,7 @@ final class EmptyKeyReleaser {
           if (stored != null) {
             releasedRounds.onAcquired(held.getKey(), stored.head().getRound());
           }
-        });
+        },
+        /* onDeleted= */ () -> {});
   }
 }

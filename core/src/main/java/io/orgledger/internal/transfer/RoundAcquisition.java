@@ -74,7 +74,7 @@ final class RoundAcquisition {
     /** A step begins that retains {@code heapBytes}. */
     void onStepStarted(long heapBytes);
 
-    /** {@code held} is null if another put has replaced the head first. */
+    /** {@code held} is null if another put has replaced the head first, or it is deleted. */
     void onHeadPut(@Nullable HeldKey held);
 
     void onRefused(Response refusal);
@@ -241,7 +241,9 @@ final class RoundAcquisition {
                 draft.writes.completeWrites(held);
               }
               host.onHeadPut(held);
-            });
+            },
+            // The state stays WRITING_HEAD, so cancel() reports the put as unresolved.
+            () -> host.onHeadPut(null));
     List<Call> remainingCalls =
         calls.stream().filter(call -> !draft.writes.contains(call)).toList();
     if (!calls.isEmpty()) {

@@ -220,7 +220,8 @@ final class RoundStarter {
       KeyState state,
       boolean isUrgent,
       long takeoverStartNanos,
-      Consumer<@Nullable HeldKey> callback) {
+      Consumer<@Nullable HeldKey> callback,
+      Runnable onDeleted) {
     Attempt attempt = new Attempt(ended, takeoverStartNanos);
     // Each attempt copies the head to direct memory, and a rejected one reads it back.
     attempt.mayHedge = state.getUnflushedHeadBytes() <= StateSettings.MAX_CARRIED_BYTES;
@@ -236,7 +237,8 @@ final class RoundStarter {
               conflictCount.add(stored == null ? 1 : 0);
               callback.accept(
                   stored == null ? null : addKey(stored, rebaseState(stored, state), attempt));
-            });
+            },
+            onDeleted);
     return attempt;
   }
 

@@ -63,6 +63,33 @@ class DeletedHeadScenarioTest {
   }
 
   @Test
+  void releasesRoundWhoseHeadIsDeletedBeforeItsReadBackAndThenRestored() {
+    SimulatedReplica c = scenario.startReplica("c");
+    scenario.saveWrites(c, 3);
+    List<Found> deletedHeads = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isGet(HEAD_NAME)
+              && deletedHeads.isEmpty()
+              && scenario.getHead().getLogId() != c.getLogId()) {
+            deletedHeads.add(deleteHead());
+          }
+          return request.isPut(HEAD_NAME) && deletedHeads.isEmpty()
+              ? StoreFault.DROP_RESPONSE
+              : StoreFault.NONE;
+        });
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.waitUntil(() -> b.getMetric("corrupt_objects_total") > 0);
+    SimulatedReplica a = scenario.startReplica("a");
+    scenario.world.runFor(Duration.ofSeconds(20));
+
+    scenario.store.getObjects().put(HEAD_NAME, deletedHeads.get(0));
+
+    assertThat(scenario.saveWrite(a, scenario.createWrite(KEY)).getResponse().getVersion())
+        .isEqualTo(4);
+  }
+
+  @Test
   void completesErasureOfOtherKeyAndKeepsRecordsForRestoredHead() {
     SimulatedReplica a = scenario.startReplica("a");
     saveLargeWrites(a, List.of(KEY, OTHER_KEY));
