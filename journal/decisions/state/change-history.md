@@ -120,8 +120,9 @@ The **delivery barrier** is a lease in `cluster`, which replicas already read ev
 In 150 seeds under all simulated faults, 50 of the 219 readable exports without a barrier were inconsistent, and each of them was refused. With a barrier that began 0.5 to 3 s earlier, 205 of 222 were accepted.
 The delivery version adds 11 bytes to two writes of each internal delivery. Its CPU and the time of the two further reads were not measured.
 
-One gap remains. A replica records deliveries only once it knows of feature level 3, so a replica that stalls from before the rise until during an export can make one that goes undetected.
-Recording at level 2 would close the gap, at the price of a stored entry that release 0.2.0 drops in a clear.
+A replica first recorded deliveries only once it knew of feature level 3, so one that stalled from before the rise until during an export could deliver undetected.
+It now records them at every level. Release 0.2.0 never reads that entry, but drops it in a clear. That is harmless: an export compares key versions instead until that release is fenced.
+Waiting after the rise would only have moved the gap, since a stall has no bound.
 
 The barrier's price is that transfers wait for the whole export, and that each key is read three times. With change records, the barrier surrounds only the choice of T: the export scans without it, and undoes each key's writes after T.
 The records then also show whether a delivery happened around T, which replaces the two further reads. A standby or a restore to a past time has no barrier, so it conserves only transfers that use the library's messages.

@@ -348,7 +348,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   /** Records that this write starts an attempt or saves an answer of {@code outbox} (rule 39). */
   final void recordDelivery(Outbox<?, ?> outbox) {
-    if (!outbox.hasExternalReceiver() && featureLevel.isAtLeast(FeatureLevel.LEVEL_3)) {
+    if (!outbox.hasExternalReceiver()) {
       overlay.set(
           StoredNames.DELIVERY_VERSION, ByteString.copyFrom(Codec.LONG.encode(getVersion())));
     }

@@ -27,7 +27,8 @@ final class StoredNames {
 
   /**
    * The version of the latest write that started an attempt or saved an answer of an internal
-   * outbox. It survives a clear. Feature level 3.
+   * outbox. It survives a clear. It is stored at every feature level, since a holder can learn of a
+   * rise late. Release 0.2.0 never reads it, and no export relies on it while that release runs.
    */
   static final String DELIVERY_VERSION = "\0av";
 

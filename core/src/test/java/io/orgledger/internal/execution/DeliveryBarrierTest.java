@@ -118,13 +118,13 @@ class DeliveryBarrierTest {
   }
 
   @Test
-  void storesNoDeliveryVersionBelowFeatureLevel3() {
+  void storesDeliveryVersionOnHolderThatHasNotLearnedFeatureLevel3() {
     level = FeatureLevel.LEVEL_2;
     answer.complete(Empty.INSTANCE);
     enqueueMessage(TRANSFERS, "transfer");
 
     assertThat(readCompletionCount()).isEqualTo(1);
-    assertThat(readDeliveryVersion()).isZero();
+    assertThat(readDeliveryVersion()).isEqualTo(fixture.state.getVersion());
   }
 
   private static void countCompletion(
