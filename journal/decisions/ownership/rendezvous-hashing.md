@@ -16,7 +16,7 @@ The figures in this table are from the research notes that came with the design,
 | One death sends 5,091 keys to 399 successors, at most 24 to one | Recovery is parallel by construction. The limit is the read of the dead log, not a successor |
 | A lookup costs 0.6 us at 400 members and 1.9 us at 1,000 | A linear scan over a `long[]` fits a 10 us write path. No tree variant and no cache |
 | XOR of two hashes with no final mix gives a member 6 times the mean | The SplitMix64 finalizer follows the XOR |
-| Weights cost a logarithm per member, 7 times the lookup | No weights; replicas are the same size |
+| Weights cost a logarithm per member, 7 times the lookup | No weights at first. [They now cost](weights.md) one logarithm for each distinct weight |
 
 The hash only names a preferred owner. Two views may name two owners, and fencing in the store decides.
 

@@ -128,6 +128,13 @@ final class ReplicaOptions {
   @Nullable Long standbyMillis;
 
   @Option(
+      names = "--weight",
+      paramLabel = "N",
+      description =
+          "This replica's share of the keys relative to its peers, from 0.001 to 1000. Default: 1.")
+  @Nullable Double weight;
+
+  @Option(
       names = "--stall-tolerance-ms",
       paramLabel = "MS",
       description =
@@ -174,6 +181,9 @@ final class ReplicaOptions {
     }
     if (standbyMillis != null) {
       builder.setStandbyDuration(Duration.ofMillis(standbyMillis));
+    }
+    if (weight != null) {
+      builder.setWeight(weight);
     }
     if (stallToleranceMillis != null) {
       builder.setStallTolerance(Duration.ofMillis(stallToleranceMillis));

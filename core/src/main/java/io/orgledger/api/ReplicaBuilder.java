@@ -13,6 +13,7 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
@@ -55,6 +56,7 @@ public final class ReplicaBuilder {
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
+  private double weight = Advertisement.DEFAULT_WEIGHT;
   private Duration stallTolerance =
       Duration.ofNanos(MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS);
   private Duration maxViewDelay = Duration.ZERO;
@@ -318,6 +320,18 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets this replica's share of the keys relative to its peers, from 0.001 to 1,000: twice the
+   * weight gives twice the keys. It takes effect from feature level 3 on. Default: 1.
+   */
+  public ReplicaBuilder setWeight(double weight) {
+    if (!(weight >= Advertisement.MIN_WEIGHT && weight <= Advertisement.MAX_WEIGHT)) {
+      throw new IllegalArgumentException("weight must be from 0.001 to 1000, got " + weight);
+    }
+    this.weight = weight;
+    return this;
+  }
+
+  /**
    * Sets the longest stall of a peer that this replica never takes for a failure, from 600 ms to
    * the default of 1 second. Give all replicas the same value. A lower one shortens the failover
    * after a pause, a partition or a power loss by the difference, but a longer stall then moves all
@@ -400,6 +414,7 @@ public final class ReplicaBuilder {
         commandTimeout,
         standbyDuration,
         stallTolerance,
+        weight,
         maxViewDelay,
         maxClockSkew,
         featureLevelHeld,

@@ -51,6 +51,8 @@ class ReplicaBuilderTest {
     assertRefused(
         () -> newBuilder().setStallTolerance(Duration.ofMillis(599)),
         "stallTolerance must be from 600 to 1000 ms");
+    assertRefused(() -> newBuilder().setWeight(0), "weight must be from 0.001 to 1000, got 0.0");
+    assertRefused(() -> newBuilder().setWeight(Double.NaN), "weight must be from 0.001 to 1000");
     assertRefused(Replica.newBuilder()::build, "store must be set");
     assertRefused(newBuilder().setListenAddress("7000")::build, "must be HOST:PORT, got 7000");
     // Peers could not parse an IPv6 address without brackets.

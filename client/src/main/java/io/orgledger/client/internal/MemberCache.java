@@ -47,10 +47,7 @@ final class MemberCache {
                     && !isAnswering.test(entry.member()));
     for (Member member : members) {
       Entry known = entriesByLogId.get(member.logId());
-      Member later =
-          known != null && known.member().state().compareTo(member.state()) > 0
-              ? known.member()
-              : member;
+      Member later = known == null ? member : member.merge(known.member());
       entriesByLogId.put(member.logId(), new Entry(later, nowNanos));
     }
     entriesByLogId.values().removeIf(entry -> nowNanos - entry.listedNanos() > RETENTION_NANOS);

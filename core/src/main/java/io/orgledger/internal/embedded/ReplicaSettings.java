@@ -23,6 +23,7 @@ public record ReplicaSettings(
     Duration commandTimeout,
     Duration standbyDuration,
     Duration stallTolerance,
+    double weight,
     Duration maxViewDelay,
     Duration maxClockSkew,
     boolean holdsFeatureLevel,

@@ -110,6 +110,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
               .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos())
+              .withWeight(settings.weight())
               .withStallTolerance(settings.stallTolerance().toNanos())
               .withFeatureLevelHeld(settings.holdsFeatureLevel());
       LongSupplier firstRound = () -> adapters.clusterRecord().get().getFirstRound();

@@ -56,6 +56,7 @@ public final class GossipMembership implements MembershipLifecycle {
   private final HealthCheck health;
   private final CutOffDetector cutOffDetector;
   private final LogLifecycle lifecycle;
+  private final Advertiser advertiser;
   private @Nullable Host host;
 
   public GossipMembership(
@@ -74,6 +75,7 @@ public final class GossipMembership implements MembershipLifecycle {
     table = new MemberTable();
     StoreClient storeClient = new StoreClient(store, processScheduler, lifetime::isActive);
     publisher = new ViewPublisher(scheduler, localMember, table, settings, this::notifyViewChange);
+    advertiser = new Advertiser(store, localMember, table, settings.weight());
     overlay = new Overlay(localMember, table);
     links =
         new PeerLinks(
@@ -284,6 +286,7 @@ public final class GossipMembership implements MembershipLifecycle {
       health.onTick();
     }
     lifecycle.runTick();
+    advertiser.publishIfChanged();
     if (lifecycle.hasOpenedLog()) {
       cutOffDetector.pingPeers(lifecycle.getPhase());
     }

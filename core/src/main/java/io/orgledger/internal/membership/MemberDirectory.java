@@ -7,6 +7,7 @@ import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Throttle;
+import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -92,7 +93,9 @@ final class MemberDirectory {
     boolean isLevel3 = storeClient.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
     Member member =
         new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY)
-            .withStartMillis(isLevel3 ? scheduler.getWallMillis() : 0);
+            .withStartMillis(isLevel3 ? scheduler.getWallMillis() : 0)
+            .withAdvertisement(
+                isLevel3 ? Advertisement.of(settings.weight()) : Advertisement.DEFAULT);
     storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
         ObjectFormat.GENERATION.encode(createRecord(member)),

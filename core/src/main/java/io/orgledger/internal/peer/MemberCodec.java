@@ -2,10 +2,13 @@ package io.orgledger.internal.peer;
 
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 
+import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.AdvertisementRecord;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import java.util.List;
 
 /** The encodings of a member: a protobuf record, and the name of its member object. */
 public final class MemberCodec {
@@ -13,13 +16,26 @@ public final class MemberCodec {
   private MemberCodec() {}
 
   public static MemberRecord toRecord(Member member) {
-    return MemberRecord.newBuilder()
+    MemberRecord.Builder record = MemberRecord.newBuilder();
+    if (member.advertisement().revision() != 0) {
+      record.setAdvertisement(toRecord(member.advertisement()));
+    }
+    return record
         .setLogId(member.logId())
         .setName(member.name())
         .setGeneration(member.generation())
         .setAddress(member.address())
         .setStartMillis(member.startMillis())
         .setState(MemberRecord.State.valueOf(member.state().name()))
+        .build();
+  }
+
+  public static AdvertisementRecord toRecord(Advertisement advertisement) {
+    return AdvertisementRecord.newBuilder()
+        .setRevision(advertisement.revision())
+        .setConfiguredWeight(advertisement.configuredWeight())
+        .setWeight(advertisement.weight())
+        .addAllPinnedKeyHashes(advertisement.pinnedKeyHashes())
         .build();
   }
 
@@ -32,7 +48,18 @@ public final class MemberCodec {
             record.getGeneration(),
             record.getAddress(),
             isKnownState ? Member.State.valueOf(record.getState().name()) : Member.State.STANDBY)
-        .withStartMillis(record.getStartMillis());
+        .withStartMillis(record.getStartMillis())
+        .withAdvertisement(fromRecord(record.getAdvertisement()));
+  }
+
+  public static Advertisement fromRecord(AdvertisementRecord record) {
+    return record.getRevision() == 0
+        ? Advertisement.DEFAULT
+        : new Advertisement(
+            record.getRevision(),
+            record.getConfiguredWeight(),
+            record.getWeight(),
+            List.copyOf(record.getPinnedKeyHashesList()));
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */

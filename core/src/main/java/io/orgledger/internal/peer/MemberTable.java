@@ -57,7 +57,10 @@ public final class MemberTable {
     return ring;
   }
 
-  /** Returns a value that is equal in two tables whose {@link #getMembers} have equal states. */
+  /**
+   * Returns a value that is equal in two tables whose {@link #getMembers} have equal states and
+   * revisions.
+   */
   public long getDigest() {
     return digest;
   }
@@ -67,14 +70,14 @@ public final class MemberTable {
     merge(new Member(logId, "", 0, "", state), Source.LOCAL);
   }
 
-  /** Keeps the later state, and the identity of whichever record has one. */
+  /** Keeps the later state and advertisement, and the identity of whichever record has one. */
   public void merge(Member fact, Source source) {
     long logId = fact.logId();
     Member known = findMember(logId);
     Member merged = fact;
     if (known != null) {
       Member identity = known.name().isEmpty() ? fact : known;
-      merged = identity.withState(fact.isLaterThan(known) ? fact.state() : known.state());
+      merged = identity.merge(known).merge(fact);
       boolean isChanged = !merged.equals(known);
       merged = merged.withStartMillis(Math.max(known.startMillis(), fact.startMillis()));
       if (!isChanged) {
@@ -108,6 +111,10 @@ public final class MemberTable {
   private static long hashState(Member member) {
     return member.state() == Member.State.RETIRED
         ? 0
-        : Hashing.xxh3_64().hashLongLongToLong(member.logId(), member.state().name().hashCode());
+        : Hashing.xxh3_64()
+            .hashLongLongToLong(
+                member.logId(),
+                member.state().name().hashCode()
+                    + ((long) member.advertisement().revision() << Integer.SIZE));
   }
 }

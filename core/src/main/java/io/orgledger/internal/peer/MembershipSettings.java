@@ -3,6 +3,7 @@ package io.orgledger.internal.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.placement.Advertisement;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ import java.util.List;
  * @param maxViewDelayNanos upper bound of a random delay of second-hand facts, for tests and
  *     benchmarks of differing views; 0 for none
  * @param holdsFeatureLevel whether the replica keeps the feature level from rising
+ * @param weight the replica's share of the keys is proportional to this, from feature level 3 on
  */
 public record MembershipSettings(
     String name,
@@ -27,7 +29,8 @@ public record MembershipSettings(
     long listIntervalNanos,
     long standbyNanos,
     long maxViewDelayNanos,
-    boolean holdsFeatureLevel) {
+    boolean holdsFeatureLevel,
+    double weight) {
   public static final long DEFAULT_STANDBY_NANOS = SECONDS.toNanos(4);
 
   /** Also the maximum, since other timeouts of a failover are chosen to exceed it. */
@@ -69,7 +72,8 @@ public record MembershipSettings(
         SECONDS.toNanos(60),
         DEFAULT_STANDBY_NANOS,
         0,
-        false);
+        false,
+        Advertisement.DEFAULT_WEIGHT);
   }
 
   public MembershipSettings withDelays(long standbyNanos, long viewDelayNanos) {
@@ -82,7 +86,8 @@ public record MembershipSettings(
         listIntervalNanos,
         standbyNanos,
         viewDelayNanos,
-        holdsFeatureLevel);
+        holdsFeatureLevel,
+        weight);
   }
 
   /** Sets the seal wait so that a stall of {@code toleranceNanos} ends one tick before a seal. */
@@ -97,7 +102,8 @@ public record MembershipSettings(
         listIntervalNanos,
         standbyNanos,
         maxViewDelayNanos,
-        holdsFeatureLevel);
+        holdsFeatureLevel,
+        weight);
   }
 
   public MembershipSettings withFeatureLevelHeld(boolean isHeld) {
@@ -110,6 +116,21 @@ public record MembershipSettings(
         listIntervalNanos,
         standbyNanos,
         maxViewDelayNanos,
-        isHeld);
+        isHeld,
+        weight);
+  }
+
+  public MembershipSettings withWeight(double newWeight) {
+    return new MembershipSettings(
+        name,
+        address,
+        pingIntervalNanos,
+        suspicionTimeoutNanos,
+        sealWaitNanos,
+        listIntervalNanos,
+        standbyNanos,
+        maxViewDelayNanos,
+        holdsFeatureLevel,
+        newWeight);
   }
 }

@@ -5,7 +5,13 @@ package io.orgledger.internal.placement;
  *
  * @param startMillis when the log began to join, by its replica's clock; 0 if that is unknown
  */
-public record Member(MemberId id, long logId, String address, State state, long startMillis) {
+public record Member(
+    MemberId id,
+    long logId,
+    String address,
+    State state,
+    long startMillis,
+    Advertisement advertisement) {
   /** A log only advances in this order, so views merge by taking the later state. */
   public enum State {
     /** It has just started, and forwards requests while it compiles and connects. */
@@ -24,7 +30,13 @@ public record Member(MemberId id, long logId, String address, State state, long 
 
   /** Takes the fields in the order of a stored member record. */
   public Member(long logId, String name, long generation, String address, State state) {
-    this(new MemberId(name, generation), logId, address, state, /* startMillis= */ 0);
+    this(
+        new MemberId(name, generation),
+        logId,
+        address,
+        state,
+        /* startMillis= */ 0,
+        Advertisement.DEFAULT);
   }
 
   public String name() {
@@ -40,16 +52,34 @@ public record Member(MemberId id, long logId, String address, State state, long 
     return state.compareTo(State.SEALED) < 0;
   }
 
-  /** Returns whether this state comes after that of {@code other}. */
+  /** Returns whether this has a later state or a later advertisement than {@code other}. */
   public boolean isLaterThan(Member other) {
-    return state.compareTo(other.state) > 0;
+    return state.compareTo(other.state) > 0
+        || advertisement.revision() > other.advertisement.revision();
+  }
+
+  /** Returns this member with the later of the two states, and of the two advertisements. */
+  public Member merge(Member other) {
+    return new Member(
+        id,
+        logId,
+        address,
+        state.compareTo(other.state) >= 0 ? state : other.state,
+        startMillis,
+        advertisement.revision() >= other.advertisement.revision()
+            ? advertisement
+            : other.advertisement);
+  }
+
+  public Member withAdvertisement(Advertisement newAdvertisement) {
+    return new Member(id, logId, address, state, startMillis, newAdvertisement);
   }
 
   public Member withState(State newState) {
-    return new Member(id, logId, address, newState, startMillis);
+    return new Member(id, logId, address, newState, startMillis, advertisement);
   }
 
   public Member withStartMillis(long newStartMillis) {
-    return new Member(id, logId, address, state, newStartMillis);
+    return new Member(id, logId, address, state, newStartMillis, advertisement);
   }
 }

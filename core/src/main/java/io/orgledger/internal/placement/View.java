@@ -64,7 +64,13 @@ public final class View {
 
   private static long hashMembers(Placement placement) {
     return placement.getMembers().stream()
-        .mapToLong(member -> member.logId() * (2L * member.state().name().hashCode() + 1))
+        .mapToLong(
+            member ->
+                member.logId()
+                    * (2L
+                            * (member.state().name().hashCode()
+                                + member.advertisement().hashPlacement())
+                        + 1))
         .sum();
   }
 
@@ -85,7 +91,7 @@ public final class View {
     }
     Member lower = route;
     for (int rank = 0; rank < MAX_ROUTE_RANK && route.state() != Member.State.JOINED; rank++) {
-      lower = holders.findNextLower(keyHash, lower.name());
+      lower = holders.findNextLower(keyHash, lower);
       if (lower == null) {
         break;
       }
@@ -100,9 +106,9 @@ public final class View {
    * (journal/decisions/ownership/quick-deploy-routing.md).
    */
   private boolean hasNeverBeenTarget(long keyHash, Member member) {
-    for (Member higher = placement.findNextHigher(keyHash, member.name());
+    for (Member higher = placement.findNextHigher(keyHash, member);
         higher != null;
-        higher = placement.findNextHigher(keyHash, higher.name())) {
+        higher = placement.findNextHigher(keyHash, higher)) {
       if (higher.startMillis() != 0
           && higher.startMillis() + MIN_START_GAP_MILLIS <= member.startMillis()) {
         return true;
@@ -113,7 +119,7 @@ public final class View {
 
   /** Returns the next member above {@code member} that may have received the key. */
   private @Nullable Member findHigherHolder(long keyHash, Member member) {
-    Member higher = holders.findNextHigher(keyHash, member.name());
+    Member higher = holders.findNextHigher(keyHash, member);
     return higher != null && hasNeverBeenTarget(keyHash, higher)
         ? findHigherHolder(keyHash, higher)
         : higher;
@@ -130,7 +136,7 @@ public final class View {
     if (self == null || next == null) {
       return findTarget(keyHash);
     }
-    if (mayHoldKeys(self) && !Placement.outranks(keyHash, next.name(), self.name())) {
+    if (mayHoldKeys(self) && !Placement.outranks(keyHash, next, self)) {
       next = findHigherHolder(keyHash, self);
     }
     if (next != null && next.logId() == senderLogId) {
@@ -192,9 +198,15 @@ public final class View {
    * {@code earlier} still does.
    */
   public Placement selectContenders(View earlier, long logId) {
-    Map<Long, String> earlierNames = new HashMap<>();
-    earlier.getCandidates().forEach(member -> earlierNames.put(member.logId(), member.name()));
-    Predicate<Member> isNew = member -> !member.name().equals(earlierNames.get(member.logId()));
+    Map<Long, Member> earlierCandidates = new HashMap<>();
+    earlier.getCandidates().forEach(member -> earlierCandidates.put(member.logId(), member));
+    Predicate<Member> isNew =
+        member -> {
+          Member previous = earlierCandidates.get(member.logId());
+          return previous == null
+              || !previous.name().equals(member.name())
+              || !previous.advertisement().hasSamePlacement(member.advertisement());
+        };
     if (getCandidates().stream()
         .noneMatch(member -> member.logId() == logId && !isNew.test(member))) {
       return placement;

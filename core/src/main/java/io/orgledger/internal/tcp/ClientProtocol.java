@@ -5,6 +5,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.orgledger.api.Limits;
+import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
@@ -44,15 +45,20 @@ public final class ClientProtocol {
                         entry.getGeneration(),
                         entry.getAddress(),
                         Member.State.values()[entry.getState()])
-                    .withStartMillis(entry.getStartMillis()))
+                    .withStartMillis(entry.getStartMillis())
+                    .withAdvertisement(MemberCodec.fromRecord(entry.getAdvertisement())))
         .toList();
   }
 
   static ClientView encodeView(View view) {
     ClientView.Builder builder = ClientView.newBuilder();
     for (Member member : view.getMembers()) {
+      ClientView.Entry.Builder entry = ClientView.Entry.newBuilder();
+      if (member.advertisement().revision() != 0) {
+        entry.setAdvertisement(MemberCodec.toRecord(member.advertisement()));
+      }
       builder.addMembers(
-          ClientView.Entry.newBuilder()
+          entry
               .setLogId(member.logId())
               .setName(member.name())
               .setGeneration(member.generation())

@@ -8,12 +8,17 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.stream.StreamSettings;
 import java.time.Duration;
 
 /** The settings that all replicas of a simulated cluster share. */
 public record ClusterSettings(
-    EngineSettings engine, Duration listInterval, Duration maxViewDelay, Duration standby) {
+    EngineSettings engine,
+    Duration listInterval,
+    Duration maxViewDelay,
+    Duration standby,
+    double weight) {
   /** The production defaults for a heap of 512 MB. */
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(
@@ -45,8 +50,17 @@ public record ClusterSettings(
     this(engine, listInterval, maxViewDelay, Duration.ZERO);
   }
 
+  public ClusterSettings(
+      EngineSettings engine, Duration listInterval, Duration maxViewDelay, Duration standby) {
+    this(engine, listInterval, maxViewDelay, standby, Advertisement.DEFAULT_WEIGHT);
+  }
+
   public ClusterSettings withMaxViewDelay(Duration delay) {
-    return new ClusterSettings(engine, listInterval, delay, standby);
+    return new ClusterSettings(engine, listInterval, delay, standby, weight);
+  }
+
+  public ClusterSettings withWeight(double newWeight) {
+    return new ClusterSettings(engine, listInterval, maxViewDelay, standby, newWeight);
   }
 
   /**
@@ -66,7 +80,8 @@ public record ClusterSettings(
             engine.memoryBytes()),
         listInterval,
         maxViewDelay,
-        standby);
+        standby,
+        weight);
   }
 
   public ClusterSettings withDefaultStandby() {
@@ -74,7 +89,8 @@ public record ClusterSettings(
         engine,
         listInterval,
         maxViewDelay,
-        Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS));
+        Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS),
+        weight);
   }
 
   MembershipSettings createMembershipSettings(String name, String address) {
@@ -88,6 +104,7 @@ public record ClusterSettings(
         listInterval.toNanos(),
         standby.toNanos(),
         maxViewDelay.toNanos(),
-        /* holdsFeatureLevel= */ false);
+        /* holdsFeatureLevel= */ false,
+        weight);
   }
 }

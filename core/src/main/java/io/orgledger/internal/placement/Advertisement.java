@@ -1,0 +1,53 @@
+package io.orgledger.internal.placement;
+
+import java.util.List;
+
+/**
+ * What a member asks of placement and routing. Only the member itself changes it, and only from
+ * feature level 3 on, since release 0.2.0 would place keys without it.
+ *
+ * @param revision grows with each change, so views merge by taking the higher one
+ * @param configuredWeight the operator's setting
+ * @param weight the member's share of the keys is proportional to this
+ * @param pinnedKeyHashes keys that stay on the member whatever its weight
+ */
+public record Advertisement(
+    int revision, double configuredWeight, double weight, List<Long> pinnedKeyHashes) {
+  public static final double DEFAULT_WEIGHT = 1;
+  public static final double MIN_WEIGHT = 0.001;
+  public static final double MAX_WEIGHT = 1000;
+
+  public static final Advertisement DEFAULT = of(DEFAULT_WEIGHT);
+
+  /** Returns the first advertisement of a log. */
+  public static Advertisement of(double weight) {
+    return new Advertisement(weight == DEFAULT_WEIGHT ? 0 : 1, weight, weight, List.of());
+  }
+
+  /** Returns whether the member has lowered its own weight. */
+  public boolean isReduced() {
+    return weight < configuredWeight;
+  }
+
+  public Advertisement withRevision(int newRevision) {
+    return new Advertisement(newRevision, configuredWeight, weight, pinnedKeyHashes);
+  }
+
+  /** Returns whether a member scores equally for every key with this and with {@code other}. */
+  public boolean hasSamePlacement(Advertisement other) {
+    return weight == other.weight && pinnedKeyHashes.equals(other.pinnedKeyHashes);
+  }
+
+  /** Returns 0 for the default placement, as release 0.2.0 assumes. */
+  long hashPlacement() {
+    return hasSamePlacement(DEFAULT)
+        ? 0
+        : 31L * Double.hashCode(weight) + pinnedKeyHashes.hashCode();
+  }
+
+  double getWeight(long keyHash) {
+    return !pinnedKeyHashes.isEmpty() && pinnedKeyHashes.contains(keyHash)
+        ? Double.POSITIVE_INFINITY
+        : weight;
+  }
+}

@@ -1,0 +1,109 @@
+package io.orgledger.internal.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.orgledger.internal.base.Text;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WeightedPlacementTest {
+  private static final long[] KEY_HASHES =
+      IntStream.range(0, 100_000).mapToLong(index -> Text.computeHash("org-" + index)).toArray();
+
+  @Test
+  void placesKeysInProportionToWeights() {
+    double[] weights = {0.1, 0.9, 1, 1, 3, 4};
+    View view = createView(weights);
+
+    for (Member member : view.getMembers()) {
+      long keyCount =
+          LongStream.of(KEY_HASHES).filter(hash -> member.equals(view.findTarget(hash))).count();
+      double expectedCount = KEY_HASHES.length * member.advertisement().weight() / 10;
+      assertThat((double) keyCount).isCloseTo(expectedCount, within(4 * Math.sqrt(expectedCount)));
+    }
+  }
+
+  @Test
+  void placesKeysAsWithoutWeightsIfAllAreEqual() {
+    View unweighted = createView(1, 1, 1, 1, 1);
+    View weighted = createView(7, 7, 7, 7, 7);
+
+    assertThat(LongStream.of(KEY_HASHES))
+        .allMatch(hash -> weighted.findTarget(hash).id().equals(unweighted.findTarget(hash).id()));
+  }
+
+  @Test
+  void movesKeysOnlyAwayFromMemberThatLowersItsWeight() {
+    View before = createView(1, 2, 1, 3);
+    View after = createView(1, 0.5, 1, 3);
+
+    assertThat(
+            LongStream.of(KEY_HASHES)
+                .filter(hash -> !before.findTarget(hash).id().equals(after.findTarget(hash).id()))
+                .mapToObj(hash -> before.findTarget(hash).name())
+                .distinct())
+        .containsExactly("replica-1");
+    assertThat(after.getFingerprint()).isNotEqualTo(before.getFingerprint());
+  }
+
+  @Test
+  void ordersMembersConsistentlyWithPreferredOwner() {
+    Placement placement = createView(0.25, 1, 1, 2, 8).getPlacement();
+
+    for (long hash : LongStream.of(KEY_HASHES).limit(2000).toArray()) {
+      Member member = placement.findPreferredOwner(hash);
+      for (int rank = 0; rank < 4; rank++) {
+        Member lower = placement.findNextLower(hash, member);
+        assertThat(placement.getRank(hash, member.name())).isEqualTo(rank);
+        assertThat(placement.findNextHigher(hash, lower)).isEqualTo(member);
+        member = lower;
+      }
+      assertThat(placement.findNextLower(hash, member)).isNull();
+    }
+  }
+
+  @Test
+  void keepsPinnedKeysWhateverTheWeight() {
+    List<Long> pinned = LongStream.of(KEY_HASHES).limit(20).boxed().toList();
+    List<Member> members = new ArrayList<>(createView(1, 1, 1).getMembers());
+    members.set(1, members.get(1).withAdvertisement(new Advertisement(2, 1, 0.001, pinned)));
+    View view = new View(members);
+
+    assertThat(pinned).allMatch(hash -> view.findRoute(hash).name().equals("replica-1"));
+  }
+
+  @Test
+  void selectsMembersWithChangedWeightsAsContenders() {
+    View earlier = createView(1, 1, 1, 1);
+
+    assertThat(createView(1, 1, 2, 1).selectContenders(earlier, 1).getMembers())
+        .extracting(Member::logId)
+        .containsExactly(1L, 3L);
+    assertThat(createView(0.5, 1, 1, 1).selectContenders(earlier, 1).getMembers()).hasSize(4);
+  }
+
+  @Test
+  void mergesLaterStateWithLaterAdvertisement() {
+    Member joined = createView(1).getMembers().get(0);
+    Member draining = joined.withState(Member.State.DRAINING);
+    Member reweighted = joined.withAdvertisement(Advertisement.of(2));
+
+    assertThat(draining.merge(reweighted))
+        .isEqualTo(reweighted.merge(draining))
+        .isEqualTo(reweighted.withState(Member.State.DRAINING));
+  }
+
+  private static View createView(double... weights) {
+    return new View(
+        IntStream.range(0, weights.length)
+            .mapToObj(
+                index ->
+                    new Member(index + 1, "replica-" + index, 1, "host:1", Member.State.JOINED)
+                        .withAdvertisement(Advertisement.of(weights[index])))
+            .toList());
+  }
+}
