@@ -6,6 +6,7 @@ import io.orgledger.emulator.EmulatorOptions;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.emulator.admin.Zone;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -43,7 +44,11 @@ public final class StoreCommand implements Callable<Integer> {
       description = "The directory that holds the objects.")
   Path dataDirectory;
 
-  @Option(names = "--bucket", required = true, paramLabel = "NAME", description = "The bucket.")
+  @Option(
+      names = "--bucket",
+      required = true,
+      paramLabel = "NAME",
+      description = "The bucket. BASE--ZONE--x-s3 is a directory bucket of S3 Express One Zone.")
   String bucket;
 
   @Option(
@@ -64,6 +69,13 @@ public final class StoreCommand implements Callable<Integer> {
       paramLabel = "P50,P99",
       description = "A lognormal GET, HEAD and LIST latency in ms, in place of the model's.")
   @Nullable String getLatency;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "I/N",
+      description =
+          "Add 1 ms to the latency, unless the access key id ends in a number that is I modulo N.")
+  @Nullable String zone;
 
   @Option(
       names = "--s3-limits",
@@ -153,6 +165,9 @@ public final class StoreCommand implements Callable<Integer> {
     }
     if (auditEnabled || auditBodyPattern != null) {
       options.enableAudit(auditBodyPattern);
+    }
+    if (zone != null) {
+      options.setZone(Zone.parse(zone));
     }
     if (threadCount != null) {
       options.setThreadCount(threadCount);

@@ -7,7 +7,7 @@ import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterRecord;
-import io.orgledger.internal.s3.S3Dialect;
+import io.orgledger.internal.s3.S3Dialects;
 import io.orgledger.internal.s3.S3Signer;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
@@ -56,6 +56,7 @@ public final class Bucket {
       Access access,
       FeatureLevel initialLevel) {
     this.location = location;
+    location.getShards().forEach(Bucket::checkRegional);
     signer = new S3Signer(loop.getStoreContext(), location);
     List<HttpObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
@@ -189,7 +190,20 @@ public final class Bucket {
 
   private HttpObjectStore openShard(EventLoop loop, StoreLocation.Shard shard, Metrics metrics) {
     return new HttpObjectStore(
-        loop, new S3Dialect(location, shard, signer), location.getTrustedCertificates(), metrics);
+        loop,
+        S3Dialects.createDialect(location, shard, signer),
+        location.getTrustedCertificates(),
+        metrics);
+  }
+
+  private static void checkRegional(StoreLocation.Shard shard) {
+    if (S3Dialects.findZoneId(shard) != null) {
+      throw Futures.newFailure(
+          shard
+              + " is a directory bucket, which loses its objects with its zone and has unsorted"
+              + " listings: use a general purpose bucket as the store, and three directory buckets"
+              + " as --zonal-store");
+    }
   }
 
   private static void probeShard(BlockingShard shard, HttpObjectStore store) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.http.StoreDialect.Call;
+import io.orgledger.internal.http.StoreDialect.FailureException;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.loop.WarningLog;
@@ -14,6 +15,7 @@ import io.orgledger.internal.store.StoreCapabilities;
 import io.orgledger.internal.store.StoreRequest;
 import io.orgledger.internal.store.StoreRequest.Method;
 import io.vertx.core.Future;
+import io.vertx.core.Timer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpHeaders;
@@ -27,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -104,6 +107,7 @@ public final class HttpObjectStore implements ObjectStore {
     failureCounter = metrics.getCounter("store_failures_total");
     sentByteCounter = metrics.getCounter("store_bytes_total{direction=\"sent\"}");
     receivedByteCounter = metrics.getCounter("store_bytes_total{direction=\"received\"}");
+    context.runOnContext(unused -> dialect.start(new DialectTransport()));
   }
 
   @Override
@@ -264,11 +268,31 @@ public final class HttpObjectStore implements ObjectStore {
         unused ->
             Future.succeededFuture(callFactory)
                 .compose(factory -> attempt.sendCall(factory.get()))
-                .otherwise(
-                    e ->
-                        failureMapper.apply(
-                            new Failed(FailureKind.TRANSIENT, Futures.describeError(e))))
+                .otherwise(e -> failureMapper.apply(describeFailure(e)))
                 .onSuccess(attempt::reportResult));
+  }
+
+  private static Failed describeFailure(Throwable error) {
+    return new Failed(
+        error instanceof FailureException known ? known.getKind() : FailureKind.TRANSIENT,
+        Futures.describeError(error));
+  }
+
+  private final class DialectTransport implements StoreDialect.Transport {
+    @Override
+    public Future<HttpReply> sendGet(SdkHttpRequest signed) {
+      HttpExchange exchange = createExchange(/* isUrgent= */ true);
+      return exchange
+          .sendRequest(signed, this, ByteString.EMPTY, OBJECT_TIMEOUT_MILLIS)
+          .andThen(result -> exchange.finishAttempt(result.failed()));
+    }
+
+    @Override
+    public Timer startTimer(long delayNanos, Runnable task) {
+      Timer timer = context.timer(delayNanos, TimeUnit.NANOSECONDS);
+      timer.onSuccess(unused -> task.run());
+      return timer;
+    }
   }
 
   /** One request, from its signature to its callback. */
@@ -305,6 +329,7 @@ public final class HttpObjectStore implements ObjectStore {
                     reply.headers().get(HttpHeaders.DATE), startNanos, loop.getNanos());
                 receivedBytes = reply.body().size();
                 isFramed = reply.isFramed();
+                dialect.checkReply(reply);
                 return call.parser().apply(reply);
               });
     }

@@ -2,6 +2,7 @@ package io.orgledger.internal.http;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.ListResult;
@@ -10,6 +11,7 @@ import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.StoreCapabilities;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
+import io.vertx.core.Timer;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,35 @@ public interface StoreDialect {
    * exactly a documented outcome.
    */
   record Call<T>(SdkHttpRequest request, ByteString body, Function<HttpReply, T> parser) {}
+
+  /** The store's connections and thread, for a dialect that requests its own credentials. */
+  interface Transport {
+    Future<HttpReply> sendGet(SdkHttpRequest signed);
+
+    Timer startTimer(long delayNanos, Runnable task);
+  }
+
+  /** Fails a request with a known kind of failure. Any other exception is transient. */
+  final class FailureException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final FailureKind kind;
+
+    public FailureException(FailureKind kind, String reason) {
+      super(reason, null, false, false);
+      this.kind = kind;
+    }
+
+    FailureKind getKind() {
+      return kind;
+    }
+  }
+
+  /** Runs once on the store thread, before the first request is built. */
+  default void start(Transport transport) {}
+
+  /** Receives each response before its parser does. May throw a {@link FailureException}. */
+  default void checkReply(HttpReply reply) {}
 
   StoreCapabilities getCapabilities();
 

@@ -29,7 +29,7 @@ import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** The API of Amazon S3's general purpose buckets, and of compatible servers. */
-public final class S3Dialect implements StoreDialect {
+final class S3Dialect implements StoreDialect {
   private static final Failed DIRECT_MINIO =
       new Failed(
           FailureKind.PERMANENT,
@@ -44,10 +44,11 @@ public final class S3Dialect implements StoreDialect {
   private final String objectPathPrefix;
   private final boolean refusesMinio;
 
-  public S3Dialect(StoreLocation location, Shard shard, S3Signer signer) {
+  /** {@code zoneId} is null unless this is the common part of a directory bucket's dialect. */
+  S3Dialect(StoreLocation location, Shard shard, S3Signer signer, @Nullable String zoneId) {
     this.shard = shard;
     this.signer = signer;
-    bucketRequest = createBucketRequest(shard, signer.getRegion(), location.isPathStyle());
+    bucketRequest = createBucketRequest(shard, signer.getRegion(), zoneId, location.isPathStyle());
     String bucketPath = bucketRequest.encodedPath();
     objectPathPrefix =
         (bucketPath.endsWith("/") ? bucketPath : bucketPath + "/")
@@ -56,17 +57,21 @@ public final class S3Dialect implements StoreDialect {
   }
 
   /** Returns a request for the bucket itself, from which all other requests are derived. */
-  static SdkHttpRequest createBucketRequest(Shard shard, String region, boolean pathStyle) {
+  static SdkHttpRequest createBucketRequest(
+      Shard shard, String region, @Nullable String zoneId, boolean pathStyle) {
     URI endpoint = shard.endpoint();
     if (endpoint == null) {
       String domain = PartitionMetadata.of(Region.of(region)).dnsSuffix();
-      endpoint = URI.create("https://s3." + region + "." + domain);
+      String service = zoneId == null ? "s3" : "s3express-" + zoneId;
+      endpoint = URI.create("https://" + service + "." + region + "." + domain);
     }
     HttpOrigin server = HttpOrigin.parseUrl(endpoint.toString());
     boolean isIpAddress =
         NetUtil.isValidIpV4Address(server.host()) || NetUtil.isValidIpV6Address(server.host());
+    boolean allowsPathStyle = zoneId == null || shard.endpoint() != null;
     // A wildcard certificate does not match a bucket name that contains a dot.
-    boolean bucketInPath = pathStyle || isIpAddress || shard.bucket().contains(".");
+    boolean bucketInPath =
+        (pathStyle && allowsPathStyle) || isIpAddress || shard.bucket().contains(".");
     return SdkHttpRequest.builder()
         .method(SdkHttpMethod.GET)
         .protocol(endpoint.getScheme())
@@ -74,6 +79,10 @@ public final class S3Dialect implements StoreDialect {
         .port(server.port())
         .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
         .build();
+  }
+
+  SdkHttpRequest getBucketRequest() {
+    return bucketRequest;
   }
 
   @Override

@@ -1,7 +1,11 @@
 package io.orgledger.internal.s3;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.DateFormatter;
 import io.orgledger.internal.http.HttpReply;
+import io.orgledger.internal.http.StoreDialect.FailureException;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
@@ -17,8 +21,14 @@ import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
+import io.vertx.core.http.HttpHeaders;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.List;
+import java.util.Set;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 
 /**
  * Interprets S3 responses. A parser returns a failure for a reply that is not a documented outcome.
@@ -26,6 +36,8 @@ import java.util.List;
 final class S3Replies {
   private static final List<FailureKind> KEY_ERROR_ORDER =
       List.of(FailureKind.THROTTLED, FailureKind.TRANSIENT, FailureKind.PERMANENT);
+
+  private static final Set<String> TOKEN_ERROR_CODES = Set.of("ExpiredToken", "InvalidToken");
 
   private S3Replies() {}
 
@@ -90,6 +102,28 @@ final class S3Replies {
         .<DeleteResult>map(
             code -> new Failed(classifyKeyError(code), "status 200 with " + code + " for a key"))
         .orElseGet(Deleted::new);
+  }
+
+  /** Returns the session, or throws a {@link FailureException}. */
+  static S3Session parseSessionReply(HttpReply reply) {
+    S3Xml document = S3Xml.parseDocument(reply.body());
+    String token = document.getText("SessionToken");
+    Date responseDate =
+        DateFormatter.parseHttpDate(requireNonNullElse(reply.headers().get(HttpHeaders.DATE), ""));
+    if (reply.status() != 200 || token.isEmpty() || responseDate == null) {
+      Failed failure = describeReply(reply);
+      throw new FailureException(failure.kind(), "CreateSession got " + failure.reason());
+    }
+    return new S3Session(
+        AwsBasicCredentials.create(
+            document.getText("AccessKeyId"), document.getText("SecretAccessKey")),
+        token,
+        Duration.between(responseDate.toInstant(), Instant.parse(document.getText("Expiration"))));
+  }
+
+  static boolean isSessionRejected(HttpReply reply) {
+    return reply.status() == 400
+        && TOKEN_ERROR_CODES.contains(S3Xml.parseDocument(reply.body()).getText("Code"));
   }
 
   /** Classifies an error that has no status of its own. */

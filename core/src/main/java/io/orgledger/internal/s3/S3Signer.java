@@ -41,6 +41,9 @@ public final class S3Signer {
   /** Without the optimizing compiler, SHA-256 takes 4 ms for this many bytes. */
   private static final int MAX_INLINE_PAYLOAD_BYTES = 256 << 10;
 
+  private static final String SERVICE = "s3";
+  private static final String EXPRESS_SERVICE = "s3express";
+
   private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
   private final WarningLog warningLog = new WarningLog(S3Signer.class);
   private final ContextInternal context;
@@ -74,15 +77,18 @@ public final class S3Signer {
 
   /** Over plain HTTP the signature covers the payload; over TLS the SDK's signer omits its hash. */
   private SdkHttpRequest signRequest(
-      SdkHttpRequest request, @Nullable ContentStreamProvider payload) {
+      AwsCredentials identity,
+      String service,
+      SdkHttpRequest request,
+      @Nullable ContentStreamProvider payload) {
     return signer
         .sign(
             builder ->
                 builder
-                    .identity(credentials)
+                    .identity(identity)
                     .request(request)
                     .payload(payload)
-                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
                     .putProperty(AwsV4HttpSigner.REGION_NAME, region)
                     .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
                     .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
@@ -90,16 +96,39 @@ public final class S3Signer {
         .request();
   }
 
+  Future<SdkHttpRequest> signRequestAsync(
+      SdkHttpRequest request, ByteString body, boolean isUrgent) {
+    return signRequestAsync(credentials, SERVICE, request, body, isUrgent);
+  }
+
   /**
    * Signs a large body on a worker thread, so that its hash delays no commit. Unless {@code
    * isUrgent}, one body is hashed at a time, or the workers would take most of a single core.
    */
-  Future<SdkHttpRequest> signRequestAsync(
-      SdkHttpRequest request, ByteString body, boolean isUrgent) {
+  private Future<SdkHttpRequest> signRequestAsync(
+      AwsCredentials identity,
+      String service,
+      SdkHttpRequest request,
+      ByteString body,
+      boolean isUrgent) {
     return body.size() <= MAX_INLINE_PAYLOAD_BYTES
-        ? Future.succeededFuture(signRequest(request, body.isEmpty() ? null : body::newInput))
+        ? Future.succeededFuture(
+            signRequest(identity, service, request, body.isEmpty() ? null : body::newInput))
         : context.executeBlocking(
-            () -> signRequest(request, body::newInput), /* ordered= */ !isUrgent);
+            () -> signRequest(identity, service, request, body::newInput),
+            /* ordered= */ !isUrgent);
+  }
+
+  SdkHttpRequest signCreateSession(SdkHttpRequest request) {
+    return signRequest(credentials, EXPRESS_SERVICE, request, /* payload= */ null);
+  }
+
+  /** The token has a header of its own, in place of that of other temporary credentials. */
+  Future<SdkHttpRequest> signSessionRequest(
+      S3Session session, SdkHttpRequest request, ByteString body, boolean isUrgent) {
+    SdkHttpRequest withToken =
+        request.toBuilder().putHeader("x-amz-s3session-token", session.token()).build();
+    return signRequestAsync(session.credentials(), EXPRESS_SERVICE, withToken, body, isUrgent);
   }
 
   private void scheduleRefresh() {

@@ -75,6 +75,10 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 @Timeout(60)
 @Tag("slow")
 class S3ResponseTest {
+  private static final String SESSION =
+      "<CreateSessionResult><Credentials><SessionToken>t</SessionToken><AccessKeyId>i</AccessKeyId>"
+          + "<SecretAccessKey>s</SecretAccessKey><Expiration>2027-01-09T10:05:00Z</Expiration>"
+          + "</Credentials></CreateSessionResult>";
   private static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
 
   private final EventLoop loop = new EventLoop(Throwable::printStackTrace, false);
@@ -740,9 +744,46 @@ class S3ResponseTest {
   void putsBucketInPathIfEndpointIsIpAddress() {
     for (String endpoint : List.of("http://127.0.0.1:9000", "http://[::1]:9000")) {
       StoreLocation.Shard shard = newLocation(endpoint).build().getShards().get(0);
-      assertThat(S3Dialect.createBucketRequest(shard, "us-east-1", /* pathStyle= */ false).getUri())
+      assertThat(
+              S3Dialect.createBucketRequest(shard, "us-east-1", null, /* pathStyle= */ false)
+                  .getUri())
           .hasToString(endpoint + "/ledger");
     }
+  }
+
+  @Test
+  void derivesZonalHostFromNameOfDirectoryBucket() {
+    assertThat(getBucketUri("s3://a--b--usw2-lax1-az1--x-s3", "us-west-2"))
+        .isEqualTo(
+            "https://a--b--usw2-lax1-az1--x-s3.s3express-usw2-lax1-az1.us-west-2.amazonaws.com/");
+    var shard = StoreLocation.of("s3://a--use1-az4--x-s3").getShards().get(0);
+    assertThat(
+            S3Dialect.createBucketRequest(shard, "us-east-1", "use1-az4", /* pathStyle= */ true)
+                .host())
+        .startsWith("a--use1-az4--x-s3.");
+  }
+
+  @Test
+  void reportsExpiredSessionAsTransient() throws Exception {
+    handler =
+        request ->
+            request
+                .response()
+                .putHeader("Date", "Sat, 09 Jan 2027 10:00:00 GMT")
+                .setStatusCode(request.params().contains("session") ? 200 : 400)
+                .end(
+                    request.params().contains("session")
+                        ? SESSION
+                        : "<Error><Code>ExpiredToken</Code></Error>");
+    ObjectStore store =
+        createStore(
+            StoreLocation.newBuilder()
+                .addUrl("s3://a--use1-az4--x-s3")
+                .addEndpoint("http://127.0.0.1:" + startServer(new HttpServerOptions()))
+                .setRegion("us-east-1")
+                .setCredentialsProvider(() -> AwsBasicCredentials.create("id", "secret")));
+
+    assertThat(((Failed) getObject(store)).kind()).isEqualTo(FailureKind.TRANSIENT);
   }
 
   /** Vert.x configures TLS differently for a client without trust options, as for Amazon S3. */
@@ -890,7 +931,8 @@ class S3ResponseTest {
   }
 
   private static String getBucketUri(String url, String region) {
-    return S3Dialect.createBucketRequest(StoreLocation.of(url).getShards().get(0), region, false)
+    StoreLocation.Shard shard = StoreLocation.of(url).getShards().get(0);
+    return S3Dialect.createBucketRequest(shard, region, S3Dialects.findZoneId(shard), false)
         .getUri()
         .toString();
   }
@@ -931,7 +973,7 @@ class S3ResponseTest {
     S3Signer signer = new S3Signer(loop.getStoreContext(), location);
     return new HttpObjectStore(
         loop,
-        new S3Dialect(location, location.getShards().get(0), signer),
+        S3Dialects.createDialect(location, location.getShards().get(0), signer),
         location.getTrustedCertificates(),
         metrics);
   }

@@ -4,11 +4,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.emulator.admin.Zone;
 import io.orgledger.emulator.server.ServerOptions;
 import io.orgledger.emulator.storage.StorageOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,15 @@ public final class EmulatorOptions {
   private LatencyModel latencyModel = LatencyModel.NONE;
   private ServiceLimits limits = ServiceLimits.NONE;
   private @Nullable SslContext tls;
+  private @Nullable Zone zone;
+  private Duration sessionLifetime = Duration.ofMinutes(5);
   private boolean auditEnabled;
   private @Nullable Pattern auditBodyPattern;
   private String statsPrefix = "";
   private int segmentBytes = 64 << 20;
   private int threadCount = Math.min(8, (Runtime.getRuntime().availableProcessors() + 1) / 2);
 
+  /** A {@code bucket} of the form {@code BASE--ZONE--x-s3} is a directory bucket. */
   public EmulatorOptions(Path dataDirectory, String bucket) {
     if (!BUCKET_NAME.matcher(bucket).matches()) {
       throw new IllegalArgumentException(
@@ -67,6 +72,18 @@ public final class EmulatorOptions {
   /** Default: {@link ServiceLimits#NONE}. */
   public EmulatorOptions setLimits(ServiceLimits limits) {
     this.limits = limits;
+    return this;
+  }
+
+  /** Adds the latency between zones to the requests of clients outside {@code zone}. */
+  public EmulatorOptions setZone(Zone zone) {
+    this.zone = zone;
+    return this;
+  }
+
+  /** Sets the time after which a session of a directory bucket expires. Default: 5 minutes. */
+  public EmulatorOptions setSessionLifetime(Duration sessionLifetime) {
+    this.sessionLifetime = sessionLifetime;
     return this;
   }
 
@@ -128,7 +145,16 @@ public final class EmulatorOptions {
               + ", which is not loopback");
     }
     return new ServerOptions(
-        address, bucket, secretKey, tls, latencyModel, limits, statsPrefix, threadCount);
+        address,
+        bucket,
+        secretKey,
+        tls,
+        latencyModel,
+        limits,
+        zone,
+        sessionLifetime,
+        statsPrefix,
+        threadCount);
   }
 
   StorageOptions toStorageOptions() {

@@ -15,24 +15,31 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the SigV4 signatures of one connection. Any access key id is accepted with the one
- * secret key, so that the id can identify the client.
+ * secret key, so that the id can identify the client. The signature of a session is verified even
+ * if the emulator has no secret key.
  */
 final class Authenticator {
   static final String CONTENT_SHA256 = "x-amz-content-sha256";
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
   private static final Pattern SPACES = Pattern.compile(" {2,}");
 
-  private final String secretKey;
+  private final @Nullable String secretKey;
+  private final SessionIssuer sessions;
   private @Nullable SignatureV4 cachedSigner;
 
-  Authenticator(String secretKey) {
+  /** The session token of {@link #cachedSigner}, or null for the emulator's secret key. */
+  private @Nullable String cachedToken;
+
+  Authenticator(@Nullable String secretKey, SessionIssuer sessions) {
     this.secretKey = secretKey;
+    this.sessions = sessions;
   }
 
   /** The signatures of the chunks of one request. Each one covers the previous one. */
@@ -66,8 +73,15 @@ final class Authenticator {
     }
   }
 
-  /** Verifies the request signature and, unless the body is chunked or unsigned, the body. */
-  SignatureChain verifyRequest(S3Request request) {
+  /**
+   * Verifies the request signature and, unless the body is chunked or unsigned, the body. Returns
+   * null if the emulator accepts any credentials for this request.
+   */
+  @Nullable SignatureChain verifyRequest(S3Request request) {
+    String token = SessionIssuer.verifySession(request);
+    if (token == null && secretKey == null) {
+      return null;
+    }
     String authorization = request.getHeader(HttpHeaderNames.AUTHORIZATION);
     String timestamp = request.getHeader("x-amz-date");
     if (authorization == null
@@ -81,13 +95,22 @@ final class Authenticator {
     String scope = credential.substring(credential.indexOf('/') + 1);
     String signedHeaders = getField(authorization, "SignedHeaders=");
     String signature = getField(authorization, "Signature=");
-    if (!scope.startsWith(timestamp.substring(0, 8)) || !scope.endsWith("/s3/aws4_request")) {
+    String scopeSuffix =
+        request.isForDirectoryBucket() ? "/s3express/aws4_request" : "/s3/aws4_request";
+    if (!scope.startsWith(timestamp.substring(0, 8)) || !scope.endsWith(scopeSuffix)) {
       throw new S3Exception(
-          S3Error.MALFORMED_AUTHORIZATION, "The scope must be DATE/REGION/s3/aws4_request");
+          S3Error.MALFORMED_AUTHORIZATION, "The scope must be DATE/REGION" + scopeSuffix);
+    }
+    if (token != null && !signedHeaders.contains(SessionIssuer.TOKEN_HEADER)) {
+      throw new S3Exception(S3Error.ACCESS_DENIED, SessionIssuer.TOKEN_HEADER + " is not signed");
     }
     SignatureV4 signer = cachedSigner;
-    if (signer == null || !signer.getScope().equals(scope)) {
-      signer = new SignatureV4(secretKey, scope);
+    if (signer == null || !signer.getScope().equals(scope) || !Objects.equals(token, cachedToken)) {
+      signer =
+          new SignatureV4(
+              token == null ? Objects.requireNonNull(secretKey) : sessions.deriveSecretKey(token),
+              scope);
+      cachedToken = token;
       cachedSigner = signer;
     }
     String declaredHash = request.getHeader(CONTENT_SHA256);

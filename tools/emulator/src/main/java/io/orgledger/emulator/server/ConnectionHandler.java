@@ -31,7 +31,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final RequestRouter router;
   private final RequestCounters counters;
-  private final @Nullable Authenticator authenticator;
+  private final Authenticator authenticator;
   private final Queue<Exchange> pipelinedExchanges = new ArrayDeque<>(1);
   private final RuntimeSettings settings;
   private @Nullable Future<?> idleTimer;
@@ -44,12 +44,12 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       RequestRouter router,
       RequestCounters counters,
       RuntimeSettings settings,
-      @Nullable String secretKey) {
+      Authenticator authenticator) {
     this.settings = settings;
     this.channel = channel;
     this.router = router;
     this.counters = counters;
-    authenticator = secretKey == null ? null : new Authenticator(secretKey);
+    this.authenticator = authenticator;
   }
 
   void installPipeline() {

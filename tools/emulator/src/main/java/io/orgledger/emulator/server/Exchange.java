@@ -50,6 +50,11 @@ final class Exchange {
     this.latencyNanos = latencyNanos;
   }
 
+  /** Adds {@code delayNanos} to the simulated latency, if the request has any. */
+  void delayStart(long delayNanos) {
+    startNanos += delayNanos;
+  }
+
   void setResponseFault(Action action) {
     responseFault = action;
   }

@@ -8,13 +8,24 @@ import io.orgledger.emulator.storage.Entry;
 import io.orgledger.emulator.storage.Storage;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One page of ListObjectsV2. Its cost depends on the page size, not on the size of the bucket. */
+/**
+ * One page of ListObjectsV2. In a general purpose bucket, its cost depends only on the page size.
+ */
 final class ObjectListing {
   // Sorts after every byte, so that a prefix with this suffix sorts after all of its names.
   private static final char AFTER_ALL_BYTES = 0x100;
+
+  // The reversal separates names that differ only in their last character.
+  private static final Comparator<String> HASH_ORDER =
+      Comparator.<String>comparingInt(name -> Integer.reverse(name.hashCode()))
+          .thenComparing(Comparator.naturalOrder());
 
   private final S3Request request;
   private final String prefix;
@@ -37,6 +48,24 @@ final class ObjectListing {
     urlEncoded = request.getParameter("encoding-type", "").equals("url");
     maxKeys = parseMaxKeys(request.getParameter("max-keys", "1000"));
     pageSize = Math.min(maxKeys, maxPageSize);
+    if (request.isForDirectoryBucket()) {
+      checkDirectoryParameters();
+    }
+  }
+
+  private void checkDirectoryParameters() {
+    if (!prefix.isEmpty() && !prefix.endsWith("/")) {
+      throw new S3Exception(
+          S3Error.INVALID_REQUEST, "In a directory bucket, prefix must end in /, got " + prefix);
+    }
+    if (!delimiter.isEmpty() && !delimiter.equals("/")) {
+      throw new S3Exception(
+          S3Error.INVALID_REQUEST, "In a directory bucket, delimiter must be /, got " + delimiter);
+    }
+    if (!startAfter.isEmpty()) {
+      throw new S3Exception(
+          S3Error.NOT_IMPLEMENTED, "A directory bucket does not support start-after");
+    }
   }
 
   private static int parseMaxKeys(String text) {
@@ -49,7 +78,11 @@ final class ObjectListing {
   }
 
   FullHttpResponse createResponse(Storage storage) {
-    String lastKey = pageSize == 0 ? null : collectPage(storage);
+    String lastKey = null;
+    if (pageSize > 0) {
+      lastKey =
+          request.isForDirectoryBucket() ? collectUnsortedPage(storage) : collectPage(storage);
+    }
     StringBuilder xml = new StringBuilder("<ListBucketResult" + Responses.XML_NAMESPACE + ">");
     appendElement(xml, "Name", request.bucket());
     appendName(xml, "Prefix", prefix);
@@ -100,12 +133,47 @@ final class ObjectListing {
         appendEntry(entry);
       } else {
         lastKey = commonPrefix;
-        appendName(commonPrefixes.append("<CommonPrefixes>"), "Prefix", commonPrefix);
-        commonPrefixes.append("</CommonPrefixes>");
+        appendCommonPrefix(commonPrefix);
         names = storage.iterateNames(getNextName(commonPrefix));
       }
     }
     return null;
+  }
+
+  /** Like {@link #collectPage}, in the order of a hash. Reads all names that have the prefix. */
+  private @Nullable String collectUnsortedPage(Storage storage) {
+    NavigableMap<String, Entry> entriesByKey = new TreeMap<>(HASH_ORDER);
+    for (Iterator<String> names = storage.iterateNames(prefix); names.hasNext(); ) {
+      String name = names.next();
+      if (!name.startsWith(prefix)) {
+        break;
+      }
+      Entry entry = storage.getEntry(name);
+      if (entry != null) {
+        entriesByKey.put(Objects.requireNonNullElse(findCommonPrefix(name), name), entry);
+      }
+    }
+    String lastKey = null;
+    for (var item :
+        (continuationToken.isEmpty() ? entriesByKey : entriesByKey.tailMap(decodeToken(), false))
+            .entrySet()) {
+      if (keyCount == pageSize) {
+        return lastKey;
+      }
+      keyCount++;
+      lastKey = item.getKey();
+      if (findCommonPrefix(lastKey) == null) {
+        appendEntry(item.getValue());
+      } else {
+        appendCommonPrefix(lastKey);
+      }
+    }
+    return null;
+  }
+
+  private void appendCommonPrefix(String commonPrefix) {
+    appendName(commonPrefixes.append("<CommonPrefixes>"), "Prefix", commonPrefix);
+    commonPrefixes.append("</CommonPrefixes>");
   }
 
   /** Returns the lowest name that can follow {@code lastKey} in this listing. */
@@ -136,7 +204,9 @@ final class ObjectListing {
     appendElement(contents, "LastModified", Instant.ofEpochMilli(entry.timeMillis()).toString());
     appendElement(contents, "ETag", entry.getEtag());
     appendElement(contents, "Size", Integer.toString(entry.sizeBytes()));
-    contents.append("<StorageClass>STANDARD</StorageClass></Contents>");
+    appendElement(
+        contents, "StorageClass", request.isForDirectoryBucket() ? "EXPRESS_ONEZONE" : "STANDARD");
+    contents.append("</Contents>");
   }
 
   private void appendName(StringBuilder xml, String tag, String name) {

@@ -83,7 +83,7 @@ record ReadOperations(Storage storage, RuntimeSettings settings, Executor largeR
     }
   }
 
-  private void setLatency(Exchange exchange, int sizeBytes) {
+  void setLatency(Exchange exchange, int sizeBytes) {
     exchange.setLatencyNanos(
         settings.latencyModel.sampleReadNanos(ThreadLocalRandom.current(), sizeBytes));
   }

@@ -2,6 +2,7 @@ package io.orgledger.emulator.server;
 
 import io.netty.buffer.ByteBuf;
 import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.emulator.admin.Zone;
 import io.orgledger.emulator.server.Authenticator.SignatureChain;
 import java.io.IOException;
 import java.util.List;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Authenticates, counts and validates a request, applies faults, and starts its operation. */
 record RequestRouter(
     String bucket,
+    @Nullable Zone zone,
+    SessionIssuer sessions,
     ReadOperations reads,
     WriteOperations writes,
     RuntimeSettings settings,
@@ -23,9 +26,9 @@ record RequestRouter(
   // Some SDKs add the name of the operation to the query.
   private static final Set<String> OBJECT_PARAMETERS = Set.of("x-id");
 
-  void routeRequest(Exchange exchange, @Nullable Authenticator authenticator) throws IOException {
+  void routeRequest(Exchange exchange, Authenticator authenticator) throws IOException {
     S3Request request = S3Request.parse(exchange.getRequest());
-    SignatureChain signatures = authenticator == null ? null : authenticator.verifyRequest(request);
+    SignatureChain signatures = authenticator.verifyRequest(request);
     if (request.bucket().equals(AdminApi.BUCKET)) {
       ByteBuf payload = PayloadDecoder.decodePayload(request, signatures);
       exchange.sendResponse(adminApi.handleRequest(request, payload));
@@ -43,6 +46,9 @@ record RequestRouter(
       throw new S3Exception(
           S3Error.KEY_TOO_LONG,
           "The key has " + name.length() + " bytes; the limit is " + MAX_NAME_BYTES);
+    }
+    if (zone != null && !zone.containsClient(request.client())) {
+      exchange.delayStart(Zone.CROSS_ZONE_LATENCY.toNanos());
     }
     ByteBuf payload = PayloadDecoder.decodePayload(request, signatures);
     if (isBatchDelete) {
@@ -85,6 +91,11 @@ record RequestRouter(
 
   private void startOperation(
       Exchange exchange, S3Request request, RequestType type, ByteBuf payload) throws IOException {
+    if (request.isCreateSession()) {
+      reads.setLatency(exchange, 0);
+      exchange.sendResponse(sessions.createSession(request));
+      return;
+    }
     if (type != RequestType.LIST && request.name().isEmpty()) {
       // HeadBucket, or CreateBucket for the bucket that exists.
       exchange.sendResponse(Responses.createEmptyResponse(200));
@@ -103,6 +114,9 @@ record RequestRouter(
     boolean isForBucket = request.name().isEmpty();
     if (isForBucket && method.equals("GET") && request.getParameter("list-type", "").equals("2")) {
       return RequestType.LIST;
+    }
+    if (request.isForDirectoryBucket() && request.isCreateSession()) {
+      return RequestType.GET;
     }
     if (isForBucket && method.equals("POST") && request.parameters().containsKey("delete")) {
       return RequestType.DELETE;

@@ -4,9 +4,11 @@ package io.orgledger.emulator.server;
 enum S3Error {
   BAD_DIGEST(400, "BadDigest"),
   CONTENT_SHA256_MISMATCH(400, "XAmzContentSHA256Mismatch"),
+  EXPIRED_TOKEN(400, "ExpiredToken"),
   INCOMPLETE_BODY(400, "IncompleteBody"),
   INVALID_ARGUMENT(400, "InvalidArgument"),
   INVALID_REQUEST(400, "InvalidRequest"),
+  INVALID_TOKEN(400, "InvalidToken"),
   INVALID_URI(400, "InvalidURI"),
   KEY_TOO_LONG(400, "KeyTooLongError"),
   MALFORMED_AUTHORIZATION(400, "AuthorizationHeaderMalformed"),

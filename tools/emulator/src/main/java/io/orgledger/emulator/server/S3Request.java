@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLEncoder;
 import java.util.List;
@@ -66,6 +67,17 @@ record S3Request(
 
   static String encodeUriPath(String text) {
     return encodeUriComponent(text).replace("%2F", "/");
+  }
+
+  /** Returns whether the bucket's name is that of a directory bucket of S3 Express One Zone. */
+  boolean isForDirectoryBucket() {
+    return bucket.endsWith("--x-s3");
+  }
+
+  boolean isCreateSession() {
+    return name.isEmpty()
+        && http.method().equals(HttpMethod.GET)
+        && parameters.containsKey("session");
   }
 
   @Nullable String getHeader(CharSequence headerName) {

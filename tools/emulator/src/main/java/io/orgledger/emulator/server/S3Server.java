@@ -69,9 +69,13 @@ public final class S3Server implements Closeable {
     RuntimeSettings settings = new RuntimeSettings(options.latencyModel(), options.limits());
     FaultInjector faults = new FaultInjector();
     RequestCounters counters = new RequestCounters(options.statsPrefix());
+    SessionIssuer sessions =
+        new SessionIssuer(options.bucket(), options.secretKey(), options.sessionLifetime());
     RequestRouter router =
         new RequestRouter(
             options.bucket(),
+            options.zone(),
+            sessions,
             new ReadOperations(storage, settings, largeReadExecutor),
             new WriteOperations(storage, settings),
             settings,
@@ -94,7 +98,12 @@ public final class S3Server implements Closeable {
                 if (options.tls() != null) {
                   channel.pipeline().addLast(new OptionalSslHandler(options.tls()));
                 }
-                new ConnectionHandler(channel, router, counters, settings, options.secretKey())
+                new ConnectionHandler(
+                        channel,
+                        router,
+                        counters,
+                        settings,
+                        new Authenticator(options.secretKey(), sessions))
                     .installPipeline();
               }
             });

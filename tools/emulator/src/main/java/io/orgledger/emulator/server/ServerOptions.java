@@ -3,7 +3,9 @@ package io.orgledger.emulator.server;
 import io.netty.handler.ssl.SslContext;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.emulator.admin.Zone;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secretKey null disables authentication
  * @param tls null for plain HTTP only
+ * @param zone null if no client is in another zone
  */
 public record ServerOptions(
     InetSocketAddress address,
@@ -19,5 +22,7 @@ public record ServerOptions(
     @Nullable SslContext tls,
     LatencyModel latencyModel,
     ServiceLimits limits,
+    @Nullable Zone zone,
+    Duration sessionLifetime,
     String statsPrefix,
     int threadCount) {}

@@ -24,12 +24,22 @@ record WriteOperations(Storage storage, RuntimeSettings settings) {
       throw new S3Exception(
           S3Error.NOT_IMPLEMENTED, "If-None-Match on a PUT must be *, got " + ifNoneMatch);
     }
+    BodyDigest digest = BodyDigest.compute(payload);
+    if (request.isForDirectoryBucket()) {
+      if (request.getHeader(HttpHeaderNames.CONTENT_MD5) != null) {
+        throw new S3Exception(
+            S3Error.NOT_IMPLEMENTED, "A directory bucket does not support Content-MD5 on a PUT");
+      }
+      // The ETag of a directory bucket is random.
+      ThreadLocalRandom random = ThreadLocalRandom.current();
+      digest = new BodyDigest(random.nextLong(), random.nextLong(), digest.checksum());
+    }
     Mutation.Put put =
         new Mutation.Put(
             request.name(),
             request.client(),
             payload.retain(),
-            BodyDigest.compute(payload),
+            digest,
             filterIfMatch(request.getHeader(HttpHeaderNames.IF_MATCH)),
             ifNoneMatch != null && !settings.behavior.ignoreIfNoneMatch(),
             createCallback(exchange, 200));
