@@ -30,6 +30,9 @@ case ${1:-} in
   pause | power-loss | partition | partition-peers | partition-store | partition-split)
     flags=("${fault[@]}" --scenario "$1" --fault-duration 10s --duration "${DURATION:-25s}")
     ;;
+  zonal-outage | zonal-slow | zone-loss)
+    flags=("${fault[@]}" --scenario "$1" --fault-duration 19s --duration "${DURATION:-25s}")
+    ;;
   jobs) flags=("${fault[@]}" --job-window 40s --duration "${DURATION:-50s}") ;;
   jobs-kill) flags=("${fault[@]}" --job-window 10s --scenario kill --duration "${DURATION:-25s}") ;;
   jobs-at-once) flags=("${fault[@]}" --job-window 0 --duration "${DURATION:-25s}") ;;
@@ -41,7 +44,8 @@ case ${1:-} in
     ;;
   *)
     echo "CASE must be steady, rolling-restart, rolling-replace, delayed-views, kill, kill-third," \
-      "pause, power-loss, partition, partition-peers, partition-store, partition-split, jobs," \
+      "pause, power-loss, partition, partition-peers, partition-store, partition-split," \
+      "zonal-outage, zonal-slow, zone-loss, jobs," \
       "jobs-kill, jobs-at-once, month-end, month-end-kill or cold-key, got '${1:-}'" >&2
     exit 2
     ;;

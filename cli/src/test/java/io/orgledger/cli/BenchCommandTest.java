@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Runs {@code bench} with real replica processes. */
@@ -55,6 +57,21 @@ final class BenchCommandTest {
     assertThat(report.at("/faults/0/name").asText()).isEqualTo("partition");
     assertThat(report.at("/counters/round_changes").asInt()).isPositive();
     assertThat(report.at("/membership_per_replica_second/bytes").asDouble()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "client"})
+  void verifiesDebitsAndCountsTheirDuplicates(String interfaceName) throws IOException {
+    CommandResult result =
+        runCommand(
+            "bench --replicas 1 --keys 5 --key-size-scale 0.1 --rate 100 --warm-up 0 --duration 1"
+                + " --latency none --debits --duplicates 0.3 --json --interface "
+                + interfaceName);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    JsonNode report = JSON.readTree(result.out());
+    assertThat(report.at("/counters/duplicate_answers").asInt()).isPositive();
+    assertThat(report.at("/verification/keys").asInt()).isEqualTo(5);
   }
 
   @Test

@@ -1,7 +1,16 @@
 package io.orgledger.api;
 
-/** The list prices of S3 Standard, from which every reported store cost is computed. */
+/**
+ * The list prices of S3 Standard and S3 Express One Zone, from which every reported store cost is
+ * computed.
+ */
 public final class StorePrices {
+  /** The price of each gigabyte that is put into a zonal bucket, in dollars. */
+  public static final double ZONAL_DOLLARS_PER_UPLOADED_GB = 0.0032;
+
+  /** The price of each gigabyte that is read from a zonal bucket, in dollars. */
+  public static final double ZONAL_DOLLARS_PER_RETRIEVED_GB = 0.0006;
+
   private StorePrices() {}
 
   /**
@@ -11,9 +20,18 @@ public final class StorePrices {
    * @throws IllegalArgumentException if {@code method} is none of these
    */
   public static double getDollarsPerMillion(String method) {
+    return selectPrice(method, 5, 0.4);
+  }
+
+  /** Like {@link #getDollarsPerMillion}, for a zonal bucket. */
+  public static double getZonalDollarsPerMillion(String method) {
+    return selectPrice(method, 1.13, 0.03);
+  }
+
+  private static double selectPrice(String method, double putPrice, double getPrice) {
     return switch (method) {
-      case "PUT", "LIST" -> 5;
-      case "GET", "HEAD" -> 0.4;
+      case "PUT", "LIST" -> putPrice;
+      case "GET", "HEAD" -> getPrice;
       case "DELETE" -> 0;
       default ->
           throw new IllegalArgumentException(

@@ -100,6 +100,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "The first due time, in the measured period. Default: --fault-after.")
   @Nullable Duration jobDelay;
 
+  @Option(
+      names = "--debits",
+      description = "Send transactions that subtract from an entry with a minimum, not events.")
+  boolean sendsDebits;
+
   @Option(names = "--no-preload", description = "Use the keys as they are, existing or not.")
   boolean skipsPreload;
 
@@ -133,7 +138,7 @@ public final class BenchCommand implements Callable<Integer> {
     StoreCertificate certificate = null;
     if (storeLimits.s3LimitsEnabled && !cluster.storeOptions.isGiven()) {
       certificate = StoreCertificate.createCertificate(cluster.getDirectory());
-      cluster.storeFlags.addAll(certificate.getEmulatorFlags());
+      cluster.addEmulatorFlags(certificate.getEmulatorFlags());
     }
     try (ProxyNetwork proxies = workload.scenario.isPartition() ? new ProxyNetwork() : null;
         Deployment deployment = cluster.startStore(modelName)) {
@@ -212,6 +217,14 @@ public final class BenchCommand implements Callable<Integer> {
         spec,
         !isStoreGiven || !(scenario == Scenario.KILL_STORE || scenario.isPartition()),
         "--scenario " + scenario + " excludes --store");
+    Flags.checkUsage(
+        spec,
+        cluster.zonal.isEnabled || !scenario.isZonal(),
+        "--scenario " + scenario + " needs --zonal");
+    Flags.checkUsage(
+        spec,
+        !sendsDebits || (generator.batchSize == 1 && history.meterCount == 0),
+        "--debits excludes --batch and --meters");
     Flags.checkUsage(
         spec,
         keys.getKeySpace().partitionCount() == 1
@@ -303,6 +316,9 @@ public final class BenchCommand implements Callable<Integer> {
                 deployment, loadRun.workload(), keySpace.keyCount(), keys.getSizes()));
     if (history.meterCount > 0) {
       settings = settings.withMeters(KeyHistory.METER_PREFIX, history.meterCount);
+    }
+    if (sendsDebits) {
+      settings = settings.withDebits();
     }
     Transport.Factory transports = generator.createTransports(deployment);
     try (var load =

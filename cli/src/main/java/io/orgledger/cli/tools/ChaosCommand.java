@@ -175,6 +175,10 @@ public final class ChaosCommand implements Callable<Integer> {
         spec,
         stableInterval.compareTo(maxFaultDuration) >= 0,
         "--stable-every must be at least --max-fault-duration");
+    Flags.checkUsage(
+        spec,
+        cluster.zonal.isEnabled || faultKinds.stream().noneMatch(FaultKind::isZonal),
+        "a zonal fault needs --zonal");
     Flags.checkReplicaUrls(spec, replicaUrls);
     Flags.checkUsage(
         spec,
@@ -204,7 +208,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
     // The order of puts is known only within one emulator.
     if (cluster.shardCount == 1) {
-      cluster.storeFlags.addAll(List.of("--audit", "--audit-bodies", AuditCheck.BODY_PATTERN));
+      cluster.addEmulatorFlags(List.of("--audit", "--audit-bodies", AuditCheck.BODY_PATTERN));
     }
     var providerAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (var provider = new PaymentProvider(providerAddress, directory);
@@ -215,7 +219,11 @@ public final class ChaosCommand implements Callable<Integer> {
       printProgress("Starting " + cluster.replicaCount + " replicas");
       cluster.startReplicas(deployment, network);
       List<FaultKind> defaultKinds =
-          isMonthEnd ? List.of(FaultKind.DEPLOY_CRASH) : List.of(FaultKind.values());
+          isMonthEnd
+              ? List.of(FaultKind.DEPLOY_CRASH)
+              : Stream.of(FaultKind.values())
+                  .filter(kind -> cluster.zonal.isEnabled || !kind.isZonal())
+                  .toList();
       var faults =
           new FaultSchedule.Settings(
               faultKinds.isEmpty() ? defaultKinds : faultKinds,

@@ -78,7 +78,7 @@ public final class ClusterOptions {
       names = "--store-flag",
       parameterConsumer = VerbatimConsumer.class,
       paramLabel = "FLAG",
-      description = "A further argument of each emulator: --store-flag=--NAME=VALUE. Repeatable.")
+      description = "A further argument of each shard: --store-flag=--NAME=VALUE. Repeatable.")
   List<String> storeFlags = new ArrayList<>();
 
   @Option(
@@ -95,6 +95,7 @@ public final class ClusterOptions {
       description = "Pins the emulators likewise.")
   List<String> storeCpuLists = new ArrayList<>();
 
+  @Mixin ZonalOptions zonal;
   @Mixin StoreOptions storeOptions;
 
   @Spec(Spec.Target.MIXEE)
@@ -119,12 +120,19 @@ public final class ClusterOptions {
     return directory;
   }
 
+  /** Adds {@code flags} to the regional and the zonal emulators. */
+  void addEmulatorFlags(List<String> flags) {
+    storeFlags.addAll(flags);
+    zonal.furtherFlags.addAll(flags);
+  }
+
   /** Returns a deployment without replicas, on the given store or on new emulator processes. */
   Deployment startStore(String latencyModelName) throws IOException, InterruptedException {
     Flags.checkRange(spec, "--replicas", 1, MAX_PROCESS_COUNT);
     Flags.checkRange(spec, "--shards", 1, MAX_PROCESS_COUNT);
     Flags.parseValue(spec, () -> LatencyModel.forName(latencyModelName));
     if (storeOptions.isGiven()) {
+      Flags.checkUsage(spec, !zonal.isEnabled, "--zonal excludes --store; use --zonal-store");
       storeOptions.disableInstanceMetadata();
       var address = new StoreAddress(storeOptions.getLocation(), replicaName -> Map.of());
       return new Deployment(address, System.getenv("AWS_SECRET_ACCESS_KEY"));
@@ -133,7 +141,8 @@ public final class ClusterOptions {
     flags.addAll(storeFlags);
     var settings =
         new ProcessSettings(ProcessSettings.getCurrentLauncher(), List.of(), storeCpuLists, flags);
-    var store = new LocalStore(getDirectory(), shardCount, settings);
+    var store =
+        new LocalStore(getDirectory(), shardCount, settings, zonal.createSettings(storeCpuLists));
     store.start();
     return new Deployment(store);
   }

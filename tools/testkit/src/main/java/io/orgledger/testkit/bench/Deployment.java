@@ -23,6 +23,7 @@ public final class Deployment implements AutoCloseable {
   private final StoreAddress store;
   private final @Nullable LocalStore localStore;
   private final List<AdminClient> emulators;
+  private final List<AdminClient> zonalEmulators;
   private @Nullable LocalCluster localCluster;
   private volatile @Nullable SeedBalancer seedBalancer;
   private OperationsClient operationsClient = OperationsClient.ANONYMOUS;
@@ -43,6 +44,8 @@ public final class Deployment implements AutoCloseable {
     this.store = store;
     this.localStore = localStore;
     emulators = store.getEndpoints().stream().map(url -> new AdminClient(url, secretKey)).toList();
+    zonalEmulators =
+        store.getZonalEndpoints().stream().map(url -> new AdminClient(url, secretKey)).toList();
   }
 
   /** Takes ownership of {@code cluster}, and starts its replicas. */
@@ -72,6 +75,11 @@ public final class Deployment implements AutoCloseable {
   /** Returns an admin client for each endpoint of the store, which need not be an emulator. */
   public List<AdminClient> getEmulators() {
     return emulators;
+  }
+
+  /** Like {@link #getEmulators}, for the zonal buckets. */
+  public List<AdminClient> getZonalEmulators() {
+    return zonalEmulators;
   }
 
   public @Nullable LocalStore getLocalStore() {

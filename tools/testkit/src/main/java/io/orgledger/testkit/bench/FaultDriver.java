@@ -2,15 +2,19 @@ package io.orgledger.testkit.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.FaultRule.Action;
 import io.orgledger.testkit.bench.Timeline.Fault;
 import io.orgledger.testkit.cluster.LocalCluster;
-import io.orgledger.testkit.cluster.LocalStore;
+import io.orgledger.testkit.cluster.LocalEmulator;
+import io.orgledger.testkit.cluster.LocalZone;
 import io.orgledger.testkit.cluster.Partition;
 import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.EpochClock;
 import io.orgledger.testkit.load.MeasuredPeriod;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +23,8 @@ import java.util.function.Consumer;
 
 /** Carries out a {@link FaultPlan} on the calling thread. */
 final class FaultDriver {
+  private static final Duration SLOW_ZONAL_DELAY = Duration.ofMillis(200);
+
   private final FaultPlan plan;
   private final Deployment deployment;
   private final ResourceMonitor monitor;
@@ -54,7 +60,14 @@ final class FaultDriver {
         timeline.faults().add(new Fault("replace-quarter", startNanos, EpochClock.getNanos()));
       }
       case PAUSE -> pauseReplica();
-      case POWER_LOSS -> simulatePowerLoss();
+      case POWER_LOSS -> simulatePowerLoss("power-loss", listVictims().subList(0, 1));
+      case ZONAL_OUTAGE -> impairZonalBucket(FaultRule.of(Action.TIMEOUT));
+      case ZONAL_SLOW -> impairZonalBucket(FaultRule.ofDelay(SLOW_ZONAL_DELAY));
+      case ZONE_LOSS -> {
+        LocalZone zone = selectZone();
+        zone.bucket().createAdminClient().addFault(FaultRule.of(Action.TIMEOUT));
+        simulatePowerLoss("zone-loss", zone.listReplicas(getCluster()));
+      }
       case PARTITION -> partitionNetwork(Partition.FULL);
       case PARTITION_PEERS, PARTITION_SPLIT -> partitionNetwork(Partition.PEERS);
       case PARTITION_STORE -> partitionNetwork(Partition.STORE);
@@ -107,17 +120,41 @@ final class FaultDriver {
   }
 
   /** SIGKILL at once would reset the connections, which a machine without power does not. */
-  private void simulatePowerLoss() throws IOException, InterruptedException {
-    ServerProcess victim = listVictims().get(0);
-    monitor.scrapeReplica(victim.getUrl());
+  private void simulatePowerLoss(String faultName, List<ServerProcess> victims)
+      throws IOException, InterruptedException {
+    victims.forEach(victim -> monitor.scrapeReplica(victim.getUrl()));
     long lossNanos = EpochClock.getNanos();
-    victim.pause();
-    progress.accept("Sent SIGSTOP to " + victim.getName());
-    timeline.faults().add(new Fault("power-loss", lossNanos, lossNanos));
+    for (ServerProcess victim : victims) {
+      victim.pause();
+      progress.accept("Sent SIGSTOP to " + victim.getName());
+    }
+    timeline.faults().add(new Fault(faultName, lossNanos, lossNanos));
     Thread.sleep(plan.duration().toMillis());
-    victim.kill();
-    deployment.removeReplicaUrl(victim.getUrl());
-    progress.accept("Sent SIGKILL to " + victim.getName());
+    for (ServerProcess victim : victims) {
+      victim.kill();
+      deployment.removeReplicaUrl(victim.getUrl());
+      progress.accept("Sent SIGKILL to " + victim.getName());
+    }
+  }
+
+  /** Returns the zone of the first victim, whose bucket is the nearest one for that replica. */
+  private LocalZone selectZone() {
+    ServerProcess victim = listVictims().get(0);
+    return requireNonNull(deployment.getLocalStore()).getZones().stream()
+        .filter(zone -> zone.containsReplica(victim))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void impairZonalBucket(FaultRule rule) throws IOException, InterruptedException {
+    LocalEmulator bucket = selectZone().bucket();
+    long startNanos = EpochClock.getNanos();
+    bucket.createAdminClient().addFault(rule);
+    progress.accept("Added " + rule.action() + " to " + bucket.getName());
+    Thread.sleep(plan.duration().toMillis());
+    bucket.createAdminClient().clearFaults();
+    progress.accept("Removed the fault of " + bucket.getName());
+    timeline.faults().add(new Fault(plan.scenario().toString(), startNanos, EpochClock.getNanos()));
   }
 
   private void partitionNetwork(Partition partition) throws InterruptedException {
@@ -134,12 +171,9 @@ final class FaultDriver {
   }
 
   private void killStore() throws IOException, InterruptedException {
-    LocalStore store = requireNonNull(deployment.getLocalStore());
     long killNanos = EpochClock.getNanos();
-    store.kill();
-    progress.accept("Sent SIGKILL to the emulator");
-    Thread.sleep(plan.duration().toMillis());
-    store.start();
+    progress.accept("Sending SIGKILL to the emulator");
+    requireNonNull(deployment.getLocalStore()).restartShards(plan.duration());
     progress.accept("Restarted the emulator");
     timeline.faults().add(new Fault("kill-store", killNanos, EpochClock.getNanos()));
   }

@@ -30,6 +30,9 @@ public record FaultPlan(
           PARTITION_STORE,
           PARTITION_SPLIT,
           KILL_STORE,
+          ZONAL_OUTAGE,
+          ZONAL_SLOW,
+          ZONE_LOSS,
           OVERLOAD ->
           delay.plus(duration);
       case KILL_AND_PAUSE -> delay.plus(duration.multipliedBy(2));

@@ -187,6 +187,12 @@ public final class Report {
     byDirectory.forEach(root.putObject("store_by_directory")::put);
     putCost(store, "dollars_per_million_writes", endSecond);
     addCostsByDirectory(byDirectory);
+    Map<String, Long> zonalCounts = run.usage().getSums(Group.ZONAL_STORE, startSecond, endSecond);
+    if (!zonalCounts.isEmpty()) {
+      zonalCounts.forEach(root.putObject("zonal_store")::put);
+      ObjectNode costs = root.withObjectProperty("dollars_per_million_writes");
+      putRatio(costs, "zonal", computeZonalMicrodollars(endSecond), writeCount);
+    }
     long faultSecond = getFirstFaultSecond();
     long steadySeconds = faultSecond - startSecond;
     if (faultSecond == endSecond || steadySeconds <= 0) {
@@ -225,7 +231,7 @@ public final class Report {
   /** Adds the cost from the start of the period to {@code toSecond}. */
   private void putCost(ObjectNode node, String name, long toSecond) {
     Map<String, Long> counts = run.usage().getSums(Group.STORE, startSecond, toSecond);
-    double microdollars = 0;
+    double microdollars = computeZonalMicrodollars(toSecond);
     for (String kind : REQUEST_KINDS) {
       microdollars += StorePrices.getDollarsPerMillion(kind) * counts.getOrDefault(kind, 0L);
     }
@@ -234,6 +240,19 @@ public final class Report {
         name,
         microdollars,
         getHistogram(Series.ACKNOWLEDGED, startSecond, toSecond).getTotalCount());
+  }
+
+  private double computeZonalMicrodollars(long toSecond) {
+    Map<String, Long> counts = run.usage().getSums(Group.ZONAL_STORE, startSecond, toSecond);
+    double microdollars =
+        (StorePrices.ZONAL_DOLLARS_PER_UPLOADED_GB * counts.getOrDefault("bytes_in", 0L)
+                + StorePrices.ZONAL_DOLLARS_PER_RETRIEVED_GB * counts.getOrDefault("bytes_out", 0L))
+            * 1e6
+            / (1L << 30);
+    for (String kind : REQUEST_KINDS) {
+      microdollars += StorePrices.getZonalDollarsPerMillion(kind) * counts.getOrDefault(kind, 0L);
+    }
+    return microdollars;
   }
 
   /** Adds the requests above the rate before the fault, divided by the number of moves. */

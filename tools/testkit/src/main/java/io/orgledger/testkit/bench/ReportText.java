@@ -17,6 +17,7 @@ public final class ReportText {
           "deploy",
           "membership_per_replica_second",
           "store",
+          "zonal_store",
           "store_by_directory",
           "dollars_per_million_writes",
           "store_after_fault",

@@ -45,7 +45,7 @@ final class ResourceMonitor implements AutoCloseable {
   private final Map<List<Object>, Long> previousValues = new HashMap<>();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService scrapers = Executors.newFixedThreadPool(SCRAPE_THREAD_COUNT);
-  private final StoreMonitor storeMonitor;
+  private final List<StoreMonitor> storeMonitors;
   private final Set<URI> failedUrls = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Long> startScrapeDelayNanos;
 
@@ -58,12 +58,12 @@ final class ResourceMonitor implements AutoCloseable {
     this.deployment = deployment;
     this.period = period;
     this.monitorsServers = monitorsServers;
-    List<AdminClient> emulators = monitorsServers ? deployment.getEmulators() : List.of();
-    storeMonitor =
-        new StoreMonitor(
-            emulators.stream().<StoreMonitor.HistorySource>map(admin -> admin::getHistory).toList(),
-            period,
-            usage);
+    storeMonitors =
+        monitorsServers
+            ? List.of(
+                startStoreMonitor(deployment.getEmulators(), Group.STORE),
+                startStoreMonitor(deployment.getZonalEmulators(), Group.ZONAL_STORE))
+            : List.of();
     long startSecond = period.startEpochSecond();
     CompletableFuture<Boolean> started = new CompletableFuture<>();
     runAtSecond(startSecond, () -> started.complete(true));
@@ -94,7 +94,9 @@ final class ResourceMonitor implements AutoCloseable {
     if (monitorsServers && deployment.getLocalCluster() == null) {
       addScrapeWarnings(Math.max(startDelayNanos, EpochClock.getNanos() - period.getEndNanos()));
     }
-    storeMonitor.finish();
+    for (StoreMonitor storeMonitor : storeMonitors) {
+      storeMonitor.finish();
+    }
     return usage;
   }
 
@@ -102,7 +104,15 @@ final class ResourceMonitor implements AutoCloseable {
   public void close() {
     timer.shutdownNow();
     scrapers.shutdownNow();
-    storeMonitor.close();
+    storeMonitors.forEach(StoreMonitor::close);
+  }
+
+  private StoreMonitor startStoreMonitor(List<AdminClient> emulators, Group group) {
+    return new StoreMonitor(
+        emulators.stream().<StoreMonitor.HistorySource>map(admin -> admin::getHistory).toList(),
+        group,
+        period,
+        usage);
   }
 
   /** Local replicas need none, since the operating system reports their CPU time. */

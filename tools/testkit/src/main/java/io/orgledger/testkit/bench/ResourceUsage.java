@@ -16,6 +16,8 @@ public final class ResourceUsage {
     STORE,
     /** The emulators' requests by top-level directory, such as heads or logs, and by kind. */
     STORE_DIRECTORY,
+    /** Like {@link #STORE}, for the zonal buckets. */
+    ZONAL_STORE,
     /** The replicas' Prometheus counters, which are read only a few times in a run. */
     REPLICA,
     /** Clock ticks of all cores, by machine. Busy ticks include the stolen ones. */

@@ -31,6 +31,12 @@ public enum Scenario {
   KILL_AND_PAUSE(5),
   /** Kills the emulators, and restarts them after the fault duration. */
   KILL_STORE(1),
+  /** One zonal bucket stops answering. */
+  ZONAL_OUTAGE(15),
+  /** One zonal bucket answers 200 ms late. */
+  ZONAL_SLOW(15),
+  /** A zonal bucket stops answering for good, and the replicas of its zone lose their power. */
+  ZONE_LOSS(10),
   /** Raises the rate for the fault duration. Refused writes are not retried. */
   OVERLOAD(10);
 
@@ -46,6 +52,10 @@ public enum Scenario {
 
   public boolean isDeploy() {
     return this == ROLLING_RESTART || this == ROLLING_REPLACE;
+  }
+
+  public boolean isZonal() {
+    return this == ZONAL_OUTAGE || this == ZONAL_SLOW || this == ZONE_LOSS;
   }
 
   /** Returns whether the replicas' connections must pass through proxies. */
@@ -66,9 +76,15 @@ public enum Scenario {
   public int getMinimumReplicaCount() {
     return switch (this) {
       case STEADY, OVERLOAD, KILL_STORE -> 0;
-      case ROLLING_REPLACE, COLD_START -> 1;
+      case ROLLING_REPLACE, COLD_START, ZONAL_OUTAGE, ZONAL_SLOW -> 1;
       case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE, POWER_LOSS -> 2;
-      case KILL_AND_PAUSE, PARTITION, PARTITION_PEERS, PARTITION_STORE, PARTITION_SPLIT -> 3;
+      case KILL_AND_PAUSE,
+          ZONE_LOSS,
+          PARTITION,
+          PARTITION_PEERS,
+          PARTITION_STORE,
+          PARTITION_SPLIT ->
+          3;
       case REPLACE_QUARTER -> 4;
       case KILL_IN_MOVES -> 5;
     };

@@ -33,10 +33,14 @@ final class StoreMonitor implements AutoCloseable {
 
   private final MeasuredPeriod period;
   private final ResourceUsage usage;
+  private final Group group;
   private final List<Poller> pollers;
   private final ScheduledExecutorService executor;
 
-  StoreMonitor(List<HistorySource> emulators, MeasuredPeriod period, ResourceUsage usage) {
+  /** {@code group} is {@code STORE} or {@code ZONAL_STORE}. */
+  StoreMonitor(
+      List<HistorySource> emulators, Group group, MeasuredPeriod period, ResourceUsage usage) {
+    this.group = group;
     this.period = period;
     this.usage = usage;
     pollers = emulators.stream().map(Poller::new).toList();
@@ -81,14 +85,16 @@ final class StoreMonitor implements AutoCloseable {
   }
 
   private void recordCounts(long second, RequestHistory.Counts counts) {
-    usage.addAmount(Group.STORE, "bytes_in", second, counts.bytesIn());
-    usage.addAmount(Group.STORE, "bytes_out", second, counts.bytesOut());
+    usage.addAmount(group, "bytes_in", second, counts.bytesIn());
+    usage.addAmount(group, "bytes_out", second, counts.bytesOut());
     for (var directory : counts.requestsByDirectory().entrySet()) {
       for (var requests : directory.getValue().entrySet()) {
         String type = requests.getKey().name();
-        usage.addAmount(Group.STORE, type, second, requests.getValue());
-        usage.addAmount(
-            Group.STORE_DIRECTORY, directory.getKey() + "." + type, second, requests.getValue());
+        usage.addAmount(group, type, second, requests.getValue());
+        if (group == Group.STORE) {
+          usage.addAmount(
+              Group.STORE_DIRECTORY, directory.getKey() + "." + type, second, requests.getValue());
+        }
       }
     }
   }

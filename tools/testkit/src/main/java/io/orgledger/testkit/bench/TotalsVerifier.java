@@ -4,6 +4,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.ledger.usage.Usage;
+import io.orgledger.testkit.load.Debits;
 import io.orgledger.testkit.load.ExpectedTotals;
 import io.orgledger.testkit.load.KeySpace;
 import java.math.BigDecimal;
@@ -86,6 +87,9 @@ public final class TotalsVerifier {
 
   private static CompletableFuture<BigDecimal> readTotal(
       StoreReader reader, String key, String meterPrefix) {
+    if (Debits.isEntry(meterPrefix)) {
+      return Debits.readTotal(reader, key, meterPrefix);
+    }
     return reader
         .query(key, Usage.READ, Empty.INSTANCE)
         .thenApply(

@@ -2,7 +2,7 @@ package io.orgledger.testkit.chaos;
 
 import java.util.Locale;
 
-/** The faults of a chaos run. A replica fault can overlap a store or network fault. */
+/** The faults of a chaos run. Faults of different {@link Group}s overlap. */
 public enum FaultKind {
   KILL,
   KILL_MANY,
@@ -24,10 +24,30 @@ public enum FaultKind {
   PARTITION_ONE_WAY,
   PARTITION_BRIDGE,
   PARTITION_PEERS,
-  PARTITION_STORE;
+  PARTITION_STORE,
+  ZONAL_SLOW,
+  ZONAL_OUTAGE,
+  ZONAL_ERRORS,
+  ZONAL_EMPTY,
+  ZONAL_ROLLBACK,
+  ZONE_LOSS;
 
-  boolean isReplicaFault() {
-    return compareTo(DELAYED_VIEWS) <= 0;
+  /** The faults of one group run one after another. */
+  enum Group {
+    INFRASTRUCTURE,
+    REPLICA,
+    ZONAL
+  }
+
+  public boolean isZonal() {
+    return compareTo(ZONAL_SLOW) >= 0;
+  }
+
+  Group getGroup() {
+    if (isZonal()) {
+      return Group.ZONAL;
+    }
+    return compareTo(DELAYED_VIEWS) <= 0 ? Group.REPLICA : Group.INFRASTRUCTURE;
   }
 
   @Override

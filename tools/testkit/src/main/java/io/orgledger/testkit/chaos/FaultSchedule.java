@@ -1,5 +1,7 @@
 package io.orgledger.testkit.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.history.FaultSpan;
@@ -15,14 +17,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
- * Runs two seeded sequences of faults concurrently: replica faults, and store and network faults.
+ * Runs seeded sequences of faults concurrently: of replicas, of the store and network, and zonal.
  * Each sequence goes through its kinds in a random order, and then again in another.
  */
 public final class FaultSchedule {
@@ -54,19 +54,24 @@ public final class FaultSchedule {
     this.settings = settings;
     this.history = history;
     this.progress = progress;
-    Map<Boolean, List<FaultKind>> kindsByTarget =
-        settings.kinds().stream().collect(Collectors.partitioningBy(FaultKind::isReplicaFault));
+    var replicaFaults = new ReplicaFaults(deployment, settings.pauseDuration());
     Random seeds = new Random(settings.seed());
-    kindsByTarget.forEach(
-        (isReplicaFault, kinds) -> {
-          FaultInjector injector =
-              isReplicaFault
-                  ? new ReplicaFaults(deployment, settings.pauseDuration())
-                  : new InfrastructureFaults(deployment, settings.network());
-          if (!kinds.isEmpty()) {
-            sequences.add(new Sequence(kinds, injector, new Random(seeds.nextLong())));
-          }
-        });
+    for (FaultKind.Group group : FaultKind.Group.values()) {
+      List<FaultKind> kinds =
+          settings.kinds().stream().filter(kind -> kind.getGroup() == group).toList();
+      if (!kinds.isEmpty()) {
+        Random random = new Random(seeds.nextLong());
+        FaultInjector injector =
+            switch (group) {
+              case INFRASTRUCTURE -> new InfrastructureFaults(deployment, settings.network());
+              case REPLICA -> replicaFaults;
+              case ZONAL ->
+                  new ZonalFaults(
+                      requireNonNull(deployment.getLocalStore()).getZones(), replicaFaults, random);
+            };
+        sequences.add(new Sequence(kinds, injector, random));
+      }
+    }
   }
 
   /**

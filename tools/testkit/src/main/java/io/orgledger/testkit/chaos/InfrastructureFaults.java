@@ -7,7 +7,6 @@ import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.FaultRule.Action;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.testkit.bench.Deployment;
-import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.Partition;
 import io.orgledger.testkit.cluster.ProxyNetwork;
 import java.io.IOException;
@@ -72,7 +71,7 @@ final class InfrastructureFaults implements FaultInjector {
       case PARTITION_BRIDGE -> partitionNetwork(Partition.BRIDGE, duration, random);
       case PARTITION_PEERS -> partitionNetwork(Partition.PEERS, duration, random);
       case PARTITION_STORE -> partitionNetwork(Partition.STORE, duration, random);
-      default -> throw new IllegalArgumentException(kind + " is a replica fault");
+      default -> throw new IllegalArgumentException(kind + " is not a store or network fault");
     };
   }
 
@@ -112,22 +111,25 @@ final class InfrastructureFaults implements FaultInjector {
   }
 
   private String killStore(Duration downtime) throws IOException, InterruptedException {
-    LocalStore store = requireNonNull(deployment.getLocalStore());
-    store.kill();
-    Thread.sleep(downtime.toMillis());
-    store.start();
+    requireNonNull(deployment.getLocalStore()).restartShards(downtime);
     return "all shards";
   }
 
   private String applyRules(Duration duration, FaultRule... rules)
       throws IOException, InterruptedException {
-    for (AdminClient emulator : deployment.getEmulators()) {
+    return applyRules(deployment.getEmulators(), duration, rules);
+  }
+
+  /** Returns the names of the actions. */
+  static String applyRules(List<AdminClient> emulators, Duration duration, FaultRule... rules)
+      throws IOException, InterruptedException {
+    for (AdminClient emulator : emulators) {
       for (FaultRule rule : rules) {
         emulator.addFault(rule);
       }
     }
     Thread.sleep(duration.toMillis());
-    for (AdminClient emulator : deployment.getEmulators()) {
+    for (AdminClient emulator : emulators) {
       emulator.clearFaults();
     }
     return Stream.of(rules).map(rule -> rule.action().name()).collect(Collectors.joining(" "));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.cluster.LocalCluster;
+import io.orgledger.testkit.cluster.LocalZone;
 import io.orgledger.testkit.cluster.ServerProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,7 +36,7 @@ final class ReplicaFaults implements FaultInjector {
   }
 
   @Override
-  public String injectFault(FaultKind kind, Duration duration, Random random)
+  public synchronized String injectFault(FaultKind kind, Duration duration, Random random)
       throws IOException, InterruptedException {
     // A replica that failed is reported, and replaced so that the run can find further violations.
     while (cluster.getReplicas().size() < replicaCount) {
@@ -54,6 +55,11 @@ final class ReplicaFaults implements FaultInjector {
       case DEPLOY, DEPLOY_CRASH, DELAYED_VIEWS -> deployReplicas(kind, replicas, random);
       default -> throw new IllegalArgumentException(kind + " is not a replica fault");
     };
+  }
+
+  /** Kills the replicas of {@code zone}, and starts them again after {@code downtime}. */
+  String killZone(LocalZone zone, Duration downtime) throws IOException, InterruptedException {
+    return killReplicas(zone.listReplicas(cluster), downtime, /* keepsNames= */ true);
   }
 
   private String killReplicas(List<ServerProcess> victims, Duration downtime, boolean keepsNames)

@@ -1,18 +1,22 @@
 package io.orgledger.testkit.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.api.StoreLocation;
+import io.orgledger.emulator.admin.Zone;
 import io.orgledger.harness.FreePorts;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
-/** One emulator process per shard. A shard keeps its port and data directory across restarts. */
+/** One emulator process for each shard, and for each zonal bucket. */
 public final class LocalStore implements AutoCloseable {
   private static final String BUCKET = "orgledger";
   private static final String PREFIX = "ledger/";
@@ -21,14 +25,43 @@ public final class LocalStore implements AutoCloseable {
   private static final String SECRET_KEY = "local-secret";
   private static final String REGION = "us-east-1";
 
-  private final Path directory;
-  private final ProcessSettings settings;
   private final StoreAddress address;
-  private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
+  private final List<LocalEmulator> shards = new ArrayList<>();
+  private final List<LocalZone> zones = new ArrayList<>();
 
   public LocalStore(Path directory, int shardCount, ProcessSettings settings) throws IOException {
-    this.directory = directory;
-    this.settings = settings;
+    this(directory, shardCount, settings, /* zonalSettings= */ null);
+  }
+
+  /** With {@code zonalSettings}, the store also has a directory bucket in each of three zones. */
+  public LocalStore(
+      Path directory,
+      int shardCount,
+      ProcessSettings settings,
+      @Nullable ProcessSettings zonalSettings)
+      throws IOException {
+    StoreLocation location =
+        createLocation(shardCount, zonalSettings == null ? 0 : LocalZone.COUNT);
+    address = new StoreAddress(location, LocalStore::getEnvironment);
+    for (StoreLocation.Shard shard : location.getShards()) {
+      int index = shards.size();
+      shards.add(new LocalEmulator("store-" + index, index, shard, directory, settings));
+    }
+    for (StoreLocation.Shard bucket : location.getZonalBuckets()) {
+      int index = zones.size();
+      Zone zone = new Zone(index, LocalZone.COUNT);
+      var emulator =
+          new LocalEmulator(
+              LocalZone.getBucketName(index),
+              shardCount + index,
+              bucket,
+              directory,
+              requireNonNull(zonalSettings).withFlags("--zone", zone.toString()));
+      zones.add(new LocalZone(zone, emulator));
+    }
+  }
+
+  private static StoreLocation createLocation(int shardCount, int zoneCount) throws IOException {
     var credentials = AwsBasicCredentials.create("local", SECRET_KEY);
     var location =
         StoreLocation.newBuilder()
@@ -38,32 +71,42 @@ public final class LocalStore implements AutoCloseable {
     for (int index = 0; index < shardCount; index++) {
       location.addEndpoint("http://127.0.0.1:" + FreePorts.findPort());
     }
-    address = new StoreAddress(location.build(), LocalStore::getEnvironment);
+    for (int index = 0; index < zoneCount; index++) {
+      location.addZonalUrl("s3://%s--local-az%d--x-s3/%s".formatted(BUCKET, index, PREFIX));
+      location.addZonalEndpoint("http://127.0.0.1:" + FreePorts.findPort());
+    }
+    return location.build();
   }
 
   public StoreAddress getAddress() {
     return address;
   }
 
+  /** Returns the zones, or none if the store has no zonal buckets. */
+  public List<LocalZone> getZones() {
+    return zones;
+  }
+
   /** Returns every process that was started, including those that have exited. */
   public List<ServerProcess> getProcesses() {
-    return processes;
+    return listEmulators().stream().flatMap(emulator -> emulator.getProcesses().stream()).toList();
   }
 
-  /** Starts all shards, the first time or after {@link #kill}, and waits until they serve. */
+  /** Starts all emulators, and waits until they serve. */
   public void start() throws IOException, InterruptedException {
-    List<ServerProcess> started = new ArrayList<>();
-    for (URI endpoint : address.getEndpoints()) {
-      started.add(startShard(started.size(), endpoint));
-    }
-    for (ServerProcess process : started) {
-      process.waitUntilReady("/_admin/stats");
-    }
+    startEmulators(listEmulators());
   }
 
-  /** Sends SIGKILL to all shards and waits for their exit. */
+  /** Sends SIGKILL to the regional shards, and starts them again after {@code downtime}. */
+  public void restartShards(Duration downtime) throws IOException, InterruptedException {
+    shards.forEach(LocalEmulator::kill);
+    Thread.sleep(downtime.toMillis());
+    startEmulators(shards);
+  }
+
+  /** Sends SIGKILL to all emulators and waits for their exit. */
   public void kill() {
-    processes.forEach(ServerProcess::kill);
+    listEmulators().forEach(LocalEmulator::kill);
   }
 
   @Override
@@ -82,15 +125,17 @@ public final class LocalStore implements AutoCloseable {
         REGION);
   }
 
-  private ServerProcess startShard(int index, URI endpoint) throws IOException {
-    String name = "store-" + index;
-    List<String> arguments = new ArrayList<>(List.of("store", "--bucket", BUCKET));
-    arguments.addAll(List.of("--listen", endpoint.getAuthority(), "--stats-prefix", PREFIX));
-    arguments.addAll(List.of("--data-dir", directory.resolve(name).toString()));
-    Path logDirectory = directory.resolve("logs");
-    var process =
-        new ServerProcess(name, index, endpoint, arguments, settings, Map.of(), logDirectory);
-    processes.add(process);
-    return process;
+  private List<LocalEmulator> listEmulators() {
+    return Stream.concat(shards.stream(), zones.stream().map(LocalZone::bucket)).toList();
+  }
+
+  private static void startEmulators(List<LocalEmulator> emulators)
+      throws IOException, InterruptedException {
+    for (LocalEmulator emulator : emulators) {
+      emulator.startProcess();
+    }
+    for (LocalEmulator emulator : emulators) {
+      emulator.waitUntilReady();
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.orgledger.testkit.cluster;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How to start the processes of one kind.
@@ -13,6 +14,14 @@ import java.util.List;
  */
 public record ProcessSettings(
     List<String> launcher, List<String> javaOptions, List<String> cpuLists, List<String> flags) {
+
+  ProcessSettings withFlags(String... furtherFlags) {
+    return new ProcessSettings(
+        launcher,
+        javaOptions,
+        cpuLists,
+        Stream.concat(flags.stream(), Stream.of(furtherFlags)).toList());
+  }
 
   /** Returns the command that starts the build that this JVM runs. */
   public static List<String> getCurrentLauncher() {

@@ -18,12 +18,8 @@ public record StoreAddress(
   /** Returns the flags with which a child process reaches the store. */
   public List<String> toFlags() {
     List<String> flags = new ArrayList<>();
-    for (StoreLocation.Shard shard : location.getShards()) {
-      flags.addAll(List.of("--store", "s3://" + shard.bucket() + "/" + shard.prefix()));
-      if (shard.endpoint() != null) {
-        flags.addAll(List.of("--endpoint", shard.endpoint().toString()));
-      }
-    }
+    addBucketFlags(flags, "--", location.getShards());
+    addBucketFlags(flags, "--zonal-", location.getZonalBuckets());
     if (location.getTrustedCertificates() != null) {
       flags.addAll(List.of("--store-ca", location.getTrustedCertificates().toString()));
     }
@@ -37,8 +33,27 @@ public record StoreAddress(
     return flags;
   }
 
+  /** Returns the endpoints of the regional shards. */
   public List<URI> getEndpoints() {
-    return location.getShards().stream()
+    return listEndpoints(location.getShards());
+  }
+
+  public List<URI> getZonalEndpoints() {
+    return listEndpoints(location.getZonalBuckets());
+  }
+
+  private static void addBucketFlags(
+      List<String> flags, String flagPrefix, List<StoreLocation.Shard> buckets) {
+    for (StoreLocation.Shard shard : buckets) {
+      flags.addAll(List.of(flagPrefix + "store", "s3://" + shard.bucket() + "/" + shard.prefix()));
+      if (shard.endpoint() != null) {
+        flags.addAll(List.of(flagPrefix + "endpoint", shard.endpoint().toString()));
+      }
+    }
+  }
+
+  private static List<URI> listEndpoints(List<StoreLocation.Shard> buckets) {
+    return buckets.stream()
         .map(StoreLocation.Shard::endpoint)
         .filter(Objects::nonNull)
         .distinct()

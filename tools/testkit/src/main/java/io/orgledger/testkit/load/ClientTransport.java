@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends through a Java client. An attempt includes the client's retries. */
@@ -84,11 +85,23 @@ public final class ClientTransport implements Transport {
     }
     List<Operation> operations = List.copyOf(bufferedWrites);
     bufferedWrites.clear();
-    List<Write<Empty>> writes = new ArrayList<>(operations.size());
+    if (Debits.isEntry(meter)) {
+      submitWrites(operations, Debits::createWrite);
+    } else {
+      submitWrites(operations, ClientTransport::createUsageWrite);
+    }
+  }
+
+  private static Write<Empty> createUsageWrite(Event event) {
+    UsageEvent usage = UsageEvent.of(event.meter, event.quantity, event.timestamp);
+    return Usage.newWrite(KeySpace.getKey(event.keyIndex), event.id, usage);
+  }
+
+  private <R> void submitWrites(
+      List<Operation> operations, Function<Event, Write<R>> writeFactory) {
+    List<Write<R>> writes = new ArrayList<>(operations.size());
     for (Operation operation : operations) {
-      Event event = requireNonNull(operation.event);
-      UsageEvent usage = UsageEvent.of(event.meter, event.quantity, event.timestamp);
-      writes.add(Usage.newWrite(KeySpace.getKey(event.keyIndex), event.id, usage));
+      writes.add(writeFactory.apply(requireNonNull(operation.event)));
     }
     client.submitAll(
         writes,
@@ -102,7 +115,7 @@ public final class ClientTransport implements Transport {
     client.close();
   }
 
-  private static Answer toAnswer(WriteResult<Empty> result) {
+  private static Answer toAnswer(WriteResult<?> result) {
     Status status =
         switch (result.status()) {
           case SAVED -> Status.SAVED;

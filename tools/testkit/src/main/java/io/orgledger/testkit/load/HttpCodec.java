@@ -56,8 +56,12 @@ final class HttpCodec {
       head.append("GET /v1/orgs/").append(KeySpace.getKey(operations.get(0).keyIndex));
       head.append("/usage HTTP/1.1\r\n");
     } else {
-      encodeEvents(operations);
-      head.append("POST /v1/events HTTP/1.1\r\nContent-Type: application/json\r\n");
+      if (Debits.isEntry(meter)) {
+        encodeDebit(requireNonNull(operations.get(0).event));
+      } else {
+        encodeEvents(operations);
+      }
+      head.append("Content-Type: application/json\r\n");
       head.append("Content-Length: ").append(body.length()).append("\r\n");
       head.append(isStreamed(operations) ? "Accept: application/x-ndjson\r\n" : "");
     }
@@ -80,10 +84,19 @@ final class HttpCodec {
   }
 
   /** Decodes the JSON response to a read or to a single write. */
-  Answer decodeSingleAnswer(ByteBuf json, Operation operation) throws IOException {
+  Answer decodeSingleAnswer(ByteBuf json, Operation operation, boolean isReplayed)
+      throws IOException {
     try (JsonParser parser = JSON.createParser(json.array(), 0, json.writerIndex())) {
       if (operation.event == null) {
         return decodeUsage(parser);
+      }
+      if (Debits.isEntry(meter)) {
+        JsonNode result = JSON.readTree(parser);
+        return new Answer(
+            isReplayed ? Status.DUPLICATE : Status.SAVED,
+            result.path("round").asLong(),
+            result.path("version").asLong(),
+            null);
       }
       JsonToken token;
       do {
@@ -96,7 +109,16 @@ final class HttpCodec {
     }
   }
 
+  private void encodeDebit(Event event) {
+    head.append("POST /v1/orgs/").append(KeySpace.getKey(event.keyIndex));
+    head.append("/transactions HTTP/1.1\r\nIdempotency-Key: ").append(event.id).append("\r\n");
+    body.append("{\"operations\":[{\"type\":\"add\",\"name\":\"").append(event.meter);
+    body.append("\",\"amount\":").append(-event.quantity);
+    body.append(",\"min\":").append(Debits.MIN_BALANCE).append("}]}");
+  }
+
   private void encodeEvents(List<Operation> operations) {
+    head.append("POST /v1/events HTTP/1.1\r\n");
     body.append("{\"events\":[");
     for (Operation operation : operations) {
       Event event = requireNonNull(operation.event);

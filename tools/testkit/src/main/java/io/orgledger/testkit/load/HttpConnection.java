@@ -35,6 +35,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isSent;
   private int statusCode;
   private boolean isKeepAlive;
+  private boolean isReplayed;
   private String closeCause = "the connection was closed";
 
   HttpConnection(HttpTarget target, Bootstrap bootstrap, HttpCodec codec, String host) {
@@ -110,6 +111,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (message instanceof HttpResponse response) {
       statusCode = response.status().code();
       isKeepAlive = HttpUtil.isKeepAlive(response);
+      isReplayed = response.headers().contains("idempotent-replayed");
       body.clear();
     }
     if (message instanceof HttpContent content) {
@@ -128,7 +130,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       String cause = "HTTP " + statusCode + " " + body.toString(StandardCharsets.UTF_8);
       failRemainingOperations(HttpCodec.getErrorStatus(statusCode), cause);
     } else if (operations.size() == 1) {
-      deliverAnswer(codec.decodeSingleAnswer(body, operations.get(0)), 0);
+      deliverAnswer(codec.decodeSingleAnswer(body, operations.get(0), isReplayed), 0);
     } else {
       failRemainingOperations(Status.UNKNOWN, "the response has no result for this event");
     }

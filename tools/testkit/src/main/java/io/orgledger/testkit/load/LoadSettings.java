@@ -36,6 +36,11 @@ public record LoadSettings(
     return new LoadSettings(keys, prefix, count, threadCount, batchSize, retryTimeout, keyGroups);
   }
 
+  /** Returns these settings with a {@linkplain Debits debit} in place of each event. */
+  public LoadSettings withDebits() {
+    return withMeters(Debits.ENTRY_PREFIX + meter, /* count= */ 0);
+  }
+
   /** Returns a new meter, whose totals start at zero whatever earlier runs wrote to the keys. */
   public static String createMeterName() {
     return "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);

@@ -51,6 +51,21 @@ final class ReportTest {
   }
 
   @Test
+  void addsZonalRequestsAndBytesToCost() throws IOException {
+    RunResult run = RunResult.mergeFiles(List.of(writePartition(0), writePartition(1)));
+    run.usage().addAmount(ResourceUsage.Group.ZONAL_STORE, "PUT", START_SECOND, 2_000);
+    run.usage().addAmount(ResourceUsage.Group.ZONAL_STORE, "GET", START_SECOND, 2_000);
+    run.usage().addAmount(ResourceUsage.Group.ZONAL_STORE, "bytes_in", START_SECOND, 1L << 30);
+
+    JsonNode report = Report.createReport(run, null, null);
+
+    // $1.13 + $0.03 for a put and a get for each write, and $0.0032 for 2,000 writes.
+    assertThat(report.at("/dollars_per_million_writes/zonal").asDouble()).isEqualTo(2.76);
+    assertThat(report.at("/store/dollars_per_million_writes").asDouble()).isEqualTo(3.08);
+    assertThat(report.at("/zonal_store/PUT").asLong()).isEqualTo(2_000);
+  }
+
+  @Test
   void failsIfWritesFailedUnlessTheRunIsAnOverload() throws IOException {
     RunResult run = RunResult.mergeFiles(List.of(writePartition(0), writePartition(1)));
 

@@ -58,7 +58,8 @@ final class StoreMonitorTest {
   }
 
   private void runMonitor(HistorySource... emulators) throws InterruptedException {
-    try (var monitor = new StoreMonitor(List.of(emulators), period, usage)) {
+    try (var monitor =
+        new StoreMonitor(List.of(emulators), ResourceUsage.Group.STORE, period, usage)) {
       monitor.finish();
     }
   }
