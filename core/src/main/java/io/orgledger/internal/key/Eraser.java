@@ -145,13 +145,27 @@ final class Eraser {
     if (!purging) {
       sweeps
           .takeDueSweeps(MAX_PURGED_KEY_COUNT - purges.size(), held -> !entries.containsKey(held))
-          .forEach(
-              (held, version) ->
-                  purges.put(
-                      held, new KeyState.PurgeLogs(version, () -> pageSweeper.sweepPages(held))));
+          .forEach((held, sweep) -> purges.put(held, createSweepPurge(held, sweep)));
     }
     if (!purges.isEmpty()) {
       purgeLogs(purges);
+    }
+  }
+
+  private KeyState.PurgeLogs createSweepPurge(HeldKey held, SweepSchedule.StartedSweep sweep) {
+    return new KeyState.PurgeLogs(
+        sweep.version(), () -> pageSweeper.sweepPages(held, () -> finishSweep(held, sweep)));
+  }
+
+  /** An unloaded state records nothing, so the key's next holder repeats the last sweep. */
+  private void finishSweep(HeldKey held, SweepSchedule.StartedSweep sweep) {
+    KeyState state = held.getListing().getState();
+    if (sweep.isLast()
+        && sweeps.tryFinishSweeps(held, sweep.version())
+        && state != null
+        && !held.isReleaseRequested()) {
+      state.recordLastSweep(sweep.version());
+      checkpointer.forceCheckpoint(held);
     }
   }
 

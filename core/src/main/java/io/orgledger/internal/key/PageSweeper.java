@@ -30,20 +30,24 @@ final class PageSweeper {
     this.stateStore = stateStore;
   }
 
-  void sweepPages(HeldKey held) {
-    store.listAll(ObjectNames.getPagePrefix(held.getKey()), names -> collectWhenIdle(held, names));
+  /** {@code onSwept} does not run if the key is released first, or its pages are unreadable. */
+  void sweepPages(HeldKey held, Runnable onSwept) {
+    store.listAll(
+        ObjectNames.getPagePrefix(held.getKey()), names -> collectWhenIdle(held, names, onSwept));
   }
 
   /** The next holder of a released key continues its sweeps. */
-  private void collectWhenIdle(HeldKey held, List<String> listedNames) {
-    if (listedNames.isEmpty() || held.isReleaseRequested() || !store.isActive()) {
+  private void collectWhenIdle(HeldKey held, List<String> listedNames, Runnable onSwept) {
+    if (held.isReleaseRequested() || !store.isActive()) {
       return;
     }
     KeyState state = held.getListing().getState();
-    if (held.isCheckpointing() || (state != null && state.hasMerges())) {
-      scheduler.schedule(POLL_NANOS, () -> collectWhenIdle(held, listedNames));
+    if (listedNames.isEmpty()) {
+      onSwept.run();
+    } else if (held.isCheckpointing() || (state != null && state.hasMerges())) {
+      scheduler.schedule(POLL_NANOS, () -> collectWhenIdle(held, listedNames, onSwept));
     } else {
-      stateStore.collectListedPages(held.getKey(), held.getRound(), listedNames);
+      stateStore.collectListedPages(held.getKey(), held.getRound(), listedNames, onSwept);
     }
   }
 }

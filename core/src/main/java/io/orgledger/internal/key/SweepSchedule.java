@@ -2,30 +2,32 @@ package io.orgledger.internal.key;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.ErasureSweeps;
 import io.orgledger.internal.proto.ErasureMark;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
- * The held keys whose completed erasures still need a {@linkplain ErasureSweeps sweep}. Sweeps are
- * not stored: a new holder derives the remaining ones from the time of the completion.
+ * The held keys whose completed erasures still need a {@linkplain ErasureSweeps sweep}. Only the
+ * last sweep is stored. Until then, each new holder derives the remaining ones from the time of the
+ * completion, however long ago that was.
  */
 final class SweepSchedule {
-  /**
-   * Up to this age of a completion, a new holder repeats the last sweep, which a failure of the
-   * previous holder may have prevented.
-   */
-  private static final long MAX_RESUMED_AGE_NANOS = 2 * Collections.max(ErasureSweeps.DELAYS_NANOS);
+  /** A sweep that has not finished starts again after this time. */
+  private static final long RETRY_NANOS = MINUTES.toNanos(10);
 
   private final Scheduler scheduler;
   private final Map<HeldKey, Sweep> sweeps = new LinkedHashMap<>();
 
   private record Sweep(long version, long completionNanos, long dueNanos) {}
+
+  /** A sweep of the erasure at {@code version}. */
+  record StartedSweep(long version, boolean isLast) {}
 
   SweepSchedule(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -33,17 +35,19 @@ final class SweepSchedule {
 
   /** Schedules the sweeps of the erasure at {@code version}, which has just completed. */
   void addCompletion(HeldKey held, long version) {
-    scheduleNextSweep(held, version, scheduler.getNanos());
+    scheduleNextSweep(held, version, scheduler.getNanos(), /* overdueDelayNanos= */ 0);
   }
 
   /** Continues the sweeps of an erasure that an earlier holder has {@code completed}, if any. */
   void resumeSweeps(HeldKey held, ErasureMark completed) {
-    long ageNanos =
-        MILLISECONDS.toNanos(Math.max(0, scheduler.getWallMillis() - completed.getTimeMillis()));
-    if (completed.getVersion() > 0 && ageNanos < MAX_RESUMED_AGE_NANOS) {
-      long nowNanos = scheduler.getNanos();
-      sweeps.put(held, new Sweep(completed.getVersion(), nowNanos - ageNanos, nowNanos));
-      scheduleNextSweep(held, completed.getVersion(), nowNanos - ageNanos);
+    if (completed.getVersion() > completed.getSweptVersion()) {
+      long ageNanos =
+          MILLISECONDS.toNanos(Math.max(0, scheduler.getWallMillis() - completed.getTimeMillis()));
+      scheduleNextSweep(
+          held,
+          completed.getVersion(),
+          scheduler.getNanos() - ageNanos,
+          /* overdueDelayNanos= */ 0);
     }
   }
 
@@ -51,32 +55,39 @@ final class SweepSchedule {
     sweeps.remove(held);
   }
 
-  /** Starts up to {@code maxCount} due sweeps, and returns the erased version of each key. */
-  Map<HeldKey, Long> takeDueSweeps(int maxCount, Predicate<HeldKey> filter) {
-    long nowNanos = scheduler.getNanos();
-    Map<HeldKey, Long> versions = new LinkedHashMap<>();
-    sweeps.forEach(
-        (held, sweep) -> {
-          if (nowNanos - sweep.dueNanos() >= 0 && versions.size() < maxCount && filter.test(held)) {
-            versions.put(held, sweep.version());
-          }
-        });
-    versions.forEach(
-        (held, version) ->
-            scheduleNextSweep(
-                held, version, requireNonNull(sweeps.remove(held)).completionNanos()));
-    return versions;
+  /** Returns false if the key is no longer held, or a later erasure has completed. */
+  boolean tryFinishSweeps(HeldKey held, long version) {
+    Sweep sweep = sweeps.get(held);
+    return sweep != null && sweep.version() == version && sweeps.remove(held, sweep);
   }
 
-  /** Has no effect once the last delay has passed. */
-  private void scheduleNextSweep(HeldKey held, long version, long completionNanos) {
+  /** Starts up to {@code maxCount} due sweeps. */
+  Map<HeldKey, StartedSweep> takeDueSweeps(int maxCount, Predicate<HeldKey> filter) {
+    long nowNanos = scheduler.getNanos();
+    Map<HeldKey, StartedSweep> started = new LinkedHashMap<>();
+    sweeps.forEach(
+        (held, sweep) -> {
+          if (nowNanos - sweep.dueNanos() >= 0 && started.size() < maxCount && filter.test(held)) {
+            boolean isLast = nowNanos - sweep.completionNanos() >= ErasureSweeps.LAST_DELAY_NANOS;
+            started.put(held, new StartedSweep(sweep.version(), isLast));
+          }
+        });
+    for (HeldKey held : started.keySet()) {
+      Sweep sweep = requireNonNull(sweeps.get(held));
+      scheduleNextSweep(held, sweep.version(), sweep.completionNanos(), RETRY_NANOS);
+    }
+    return started;
+  }
+
+  /** {@code overdueDelayNanos} applies once the time of the last sweep has passed. */
+  private void scheduleNextSweep(
+      HeldKey held, long version, long completionNanos, long overdueDelayNanos) {
     long ageNanos = scheduler.getNanos() - completionNanos;
-    ErasureSweeps.DELAYS_NANOS.stream()
-        .filter(delayNanos -> delayNanos > ageNanos)
-        .findFirst()
-        .ifPresent(
-            delayNanos ->
-                sweeps.put(
-                    held, new Sweep(version, completionNanos, completionNanos + delayNanos)));
+    long delayNanos =
+        LongStream.of(ErasureSweeps.FIRST_DELAY_NANOS, ErasureSweeps.LAST_DELAY_NANOS)
+            .filter(nanos -> nanos > ageNanos)
+            .findFirst()
+            .orElse(ageNanos + overdueDelayNanos);
+    sweeps.put(held, new Sweep(version, completionNanos, completionNanos + delayNanos));
   }
 }

@@ -6,8 +6,10 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
 import io.orgledger.internal.store.StoreClient.SwapResult;
@@ -144,5 +146,14 @@ public final class RootRegister {
             root.getSequence(),
             root.getRunsCount(),
             root.getBatchesCount());
+  }
+
+  /** Returns false also if {@code root} is absent or damaged. */
+  public static boolean hasState(long logId, @Nullable Found root, LogState state) {
+    try {
+      return root != null && ObjectFormat.decodeRoot(logId, root.body()).getState() == state;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
   }
 }

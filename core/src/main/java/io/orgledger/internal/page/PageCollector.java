@@ -55,8 +55,11 @@ public record PageCollector(PageStore pages, String key) {
     readLayout((head, layout) -> collectEarlierRounds(head.getRound(), layout, onDone), onDone);
   }
 
-  /** Deletes those {@code names} up to {@code round} that the head does not reach. */
-  public void collectListed(long round, List<String> names) {
+  /**
+   * Deletes those {@code names} up to {@code round} that the head does not reach. {@code
+   * onCollected} does not run if the head or a page of its tree is unreadable.
+   */
+  public void collectListed(long round, List<String> names, Runnable onCollected) {
     readLayout(
         (head, layout) ->
             PageAuditor.findPages(
@@ -68,7 +71,7 @@ public record PageCollector(PageStore pages, String key) {
                         names.stream()
                             .filter(name -> audit.isCollectable(name, round + 1))
                             .toList(),
-                        () -> {})),
+                        audit.failures().isEmpty() ? onCollected : () -> {})),
         () -> {});
   }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far one key's erasure has come. Only its start and its completion are stored: every step can
- * be repeated, so a new holder starts again from the first.
+ * How far one key's erasure has come. Only its start, its completion and its last sweep are stored:
+ * every step can be repeated, so a new holder starts again from the first.
  *
  * <ol>
  *   <li>A checkpoint takes the content out of the head.
@@ -56,6 +56,12 @@ final class ErasureProgress {
     }
   }
 
+  void recordLastSweep(long version) {
+    if (version > completed.getSweptVersion()) {
+      completed = completed.toBuilder().setSweptVersion(version).build();
+    }
+  }
+
   boolean isPending() {
     return latest.getVersion() > completed.getVersion();
   }
@@ -86,7 +92,9 @@ final class ErasureProgress {
   /** Notes that the head now has {@code snapshot}. */
   void onCheckpointSaved(Snapshot snapshot) {
     checkpointedVersion = snapshot.getBuffer().getErasure().getVersion();
+    long sweptVersion = completed.getSweptVersion();
     completed = snapshot.getCompletedErasure();
+    recordLastSweep(sweptVersion);
     start(latest);
   }
 }

@@ -122,6 +122,9 @@ public interface KeyState {
   /** Returns the latest clear before which the bucket has no content, or version 0. */
   ErasureMark getCompletedErasure();
 
+  /** Makes later heads record that the erasure at {@code erasedVersion} has had its last sweep. */
+  void recordLastSweep(long erasedVersion);
+
   /** Returns whether the holder must call {@link #searchFormat1Erasure}, and then checkpoint. */
   boolean needsFormat1ErasureSearch();
 

@@ -398,6 +398,13 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public void recordLastSweep(long erasedVersion) {
+    if (erasure != null) {
+      erasure.recordLastSweep(erasedVersion);
+    }
+  }
+
+  @Override
   public boolean isErasurePending() {
     return (erasure != null && erasure.isPending()) || hasClearedPages();
   }

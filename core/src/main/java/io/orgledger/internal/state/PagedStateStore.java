@@ -212,8 +212,9 @@ public final class PagedStateStore implements StateStore {
   }
 
   @Override
-  public void collectListedPages(String key, long round, List<String> listedNames) {
-    new PageCollector(pages, key).collectListed(round, listedNames);
+  public void collectListedPages(
+      String key, long round, List<String> listedNames, Runnable onCollected) {
+    new PageCollector(pages, key).collectListed(round, listedNames, onCollected);
   }
 
   /** Reads and verifies every page that {@code snapshot} reaches, bypassing the cache. */

@@ -63,8 +63,10 @@ final class SnapshotBuilder {
         .setLastVersion(image.version())
         .setNextDueMillis(image.nextDueMillis());
     if (image.erasure().getVersion() > 0) {
+      // No put with the erased content was sent to this bucket.
       initial
-          .setCompletedErasure(image.completedErasure())
+          .setCompletedErasure(
+              image.completedErasure().toBuilder().setSweptVersion(image.erasure().getVersion()))
           .getBufferBuilder()
           .setErasure(image.erasure());
     }

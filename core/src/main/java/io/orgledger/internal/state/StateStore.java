@@ -59,5 +59,5 @@ public interface StateStore {
    * reach. Since the listing, the holder of {@code round} must have been without a checkpoint and a
    * merge.
    */
-  void collectListedPages(String key, long round, List<String> listedNames);
+  void collectListedPages(String key, long round, List<String> listedNames, Runnable onCollected);
 }

@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Text;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +32,7 @@ public final class ObjectNames {
   public static final String PAUSE_MARKER_PREFIX = "paused/";
   public static final String DUE_MARKER_PREFIX = "due/";
   public static final String CREATION_MARKER_PREFIX = "created/";
+  public static final String SWEEP_MARKER_PREFIX = "sweeps/";
   public static final String CREATION_MARKER_SCAN = "marker-scan";
   public static final String IMPORT_SCAN = "import-scan";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
@@ -54,6 +56,8 @@ public final class ObjectNames {
   private static final Pattern RESERVATION_NAME =
       Pattern.compile(LOG_PREFIX + "([0-9a-f]{16})/reservation-([0-9]{1,18})-([0-9]{1,16})");
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "([0-9a-f]{16})\\..*");
+  private static final Pattern SWEEP_MARKER_NAME =
+      Pattern.compile(SWEEP_MARKER_PREFIX + "([0-9a-f]{16})-([0-9]{1,18})");
   private static final int HASH_DIGITS = 8;
 
   /** File-backed stores such as MinIO limit each path segment to 255 bytes. */
@@ -66,6 +70,23 @@ public final class ObjectNames {
    * The parts of a name from {@link #getSlotName}; {@code logId} is that of the stream's writer.
    */
   public record SlotName(long logId, long streamNumber, long slotNumber) {}
+
+  /** An empty object that asks for the last sweep of a retired log at {@code dueMillis}. */
+  public record SweepMarker(long logId, long dueMillis) {
+    public static Optional<SweepMarker> parseName(String name) {
+      return Optional.of(SWEEP_MARKER_NAME.matcher(name))
+          .filter(Matcher::matches)
+          .map(
+              match ->
+                  new SweepMarker(
+                      HexFormat.fromHexDigitsToLong(match.group(1)),
+                      Long.parseLong(match.group(2))));
+    }
+
+    public String getName() {
+      return SWEEP_MARKER_PREFIX + formatLogId(logId) + "-" + dueMillis;
+    }
+  }
 
   private ObjectNames() {}
 

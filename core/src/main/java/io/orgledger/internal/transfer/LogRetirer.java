@@ -7,23 +7,18 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.CorruptionReporter;
-import io.orgledger.internal.log.ErasureSweeps;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.LogState;
-import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a sealed root by a tombstone, and deletes the runs and segments of its log (safety rules
@@ -37,11 +32,13 @@ final class LogRetirer {
   private final StoreClient store;
   private final Membership membership;
   private final CorruptionReporter corruption;
+  private final RetiredLogSweeper sweeper;
   private final Metrics.Counter retiredCount;
 
   LogRetirer(
       Scheduler scheduler,
       StoreClient store,
+      long ownLogId,
       Membership membership,
       CorruptionReporter corruption,
       Metrics metrics) {
@@ -49,6 +46,8 @@ final class LogRetirer {
     this.store = store;
     this.membership = membership;
     this.corruption = corruption;
+    sweeper =
+        new RetiredLogSweeper(scheduler, store, new LocalPlacement(ownLogId, membership::getView));
     retiredCount = metrics.getCounter("retired_logs_total");
   }
 
@@ -69,9 +68,9 @@ final class LogRetirer {
               // A late tombstone from a replica of an earlier format has other bytes than this
               // one's.
               if (!(result instanceof StoreClient.Superseded other)
-                  || hasState(logId, other.current(), LogState.LOG_STATE_RETIRED)) {
+                  || RootRegister.hasState(logId, other.current(), LogState.LOG_STATE_RETIRED)) {
                 deleteObjects(logId);
-              } else if (hasState(logId, other.current(), LogState.LOG_STATE_SEALED)) {
+              } else if (RootRegister.hasState(logId, other.current(), LogState.LOG_STATE_SEALED)) {
                 onTrimmed.run();
               } else {
                 corruption.reportCorruption(
@@ -93,32 +92,17 @@ final class LogRetirer {
     new LogTrim(scheduler, store, memory, sealed, isAllowed, callback).startInHashOrder(keys);
   }
 
-  private static boolean hasState(long logId, @Nullable Found root, LogState state) {
-    try {
-      return root != null && ObjectFormat.decodeRoot(logId, root.body()).getState() == state;
-    } catch (CorruptObjectException e) {
-      return false;
-    }
-  }
-
   private void deleteObjects(long logId) {
     new SegmentCollector(store)
         .deleteRetiredObjects(
             logId,
             runId -> true,
-            () -> {
-              retiredCount.increment();
-              membership.reportRetired(logId);
-              ErasureSweeps.DELAYS_NANOS.forEach(
-                  delayNanos -> scheduler.schedule(delayNanos, () -> sweepObjects(logId)));
-            },
+            () -> sweeper.addLog(logId, () -> reportRetired(logId)),
             () -> scheduler.schedule(PINNED_RETRY_NANOS, () -> deleteObjects(logId)));
   }
 
-  /** No erasure looks into a retired log, where a delayed put of its writer can still land. */
-  private void sweepObjects(long logId) {
-    if (store.isActive()) {
-      new SegmentCollector(store).deleteRetiredObjects(logId, runId -> true, () -> {}, () -> {});
-    }
+  private void reportRetired(long logId) {
+    retiredCount.increment();
+    membership.reportRetired(logId);
   }
 }

@@ -84,7 +84,8 @@ public final class TransferCoordinator implements LocalKeys {
     var corruption = new CorruptionReporter(metrics);
     transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
-    var retirer = new LogRetirer(scheduler, backgroundStore, membership, corruption, metrics);
+    var retirer =
+        new LogRetirer(scheduler, backgroundStore, log.getLogId(), membership, corruption, metrics);
 
     placement = new LocalPlacement(log.getLogId(), membership::getView);
 

@@ -365,6 +365,48 @@ class ErasureScenarioTest {
     assertThat(listContent()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pages/", "/run-"})
+  void sweepsDelayedPutThatLandsWhileFleetIsStopped(String namePart) {
+    var put = holdContentPut(namePart).getRequest();
+    a.getProcess().crash();
+    scenario.world.runFor(Duration.ofSeconds(5));
+    erase(b);
+    assertErasedInTime();
+    scenario.cluster.getLiveReplicas().forEach(replica -> replica.getProcess().crash());
+    scenario.store.getObjects().put(put.name(), new Found(put.body(), "late-put"));
+    scenario.world.runFor(Duration.ofHours(3));
+
+    scenario.startReplica("e");
+    scenario.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(listContent()).isEmpty();
+    assertThat(scenario.getHead().getSnapshot().getCompletedErasure().getSweptVersion())
+        .isEqualTo(erasedVersion);
+    assertThat(scenario.store.getObjects().keySet())
+        .noneMatch(
+            name ->
+                name.startsWith(ObjectNames.SWEEP_MARKER_PREFIX)
+                    && name.contains(ObjectNames.formatLogId(a.getLogId())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pages/", "/run-"})
+  void sweepsPutThatLandsJustBeforeItsSignatureExpires(String namePart) {
+    var put = holdContentPut(namePart).getRequest();
+    a.getProcess().crash();
+    erase(b);
+    assertErasedInTime();
+    scenario.cluster.getLiveReplicas().forEach(replica -> replica.getProcess().crash());
+    scenario.startReplica("e");
+    scenario.world.runFor(Duration.ofMinutes(29));
+
+    scenario.store.getObjects().put(put.name(), new Found(put.body(), "late-put"));
+    scenario.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(listContent()).isEmpty();
+  }
+
   @Test
   void sweepKeepsPagesOfCheckpointWhoseHeadPutIsPending() {
     spreadContent(ClusterSettings.DEFAULT);
