@@ -22,14 +22,14 @@ Three properties of real stores broke a guarantee without an error. A model that
 | `If-Match` | Refuse the store | Excludes the tested MinIO, also behind its proxy |
 | | Warn, and sweep after 1 and 30 minutes | Chosen. The sweeps run on every store, since a network can duplicate puts anywhere |
 
-The page sweep does not load the key or write a checkpoint. It lists the pages, waits for a moment without a checkpoint or merge, and then reads the head.
-Listing `logs/` for late runs would take one request for every 1,000 objects of all logs that ever existed, so the replica that retires a log repeats that log's deletions instead.
+The page sweep does not load the key. It lists the pages, waits for a moment without a checkpoint or merge, and then reads the head.
+Listing `logs/` for late runs would take one request for every 1,000 objects of all logs that ever existed, so the replica that retires a log stores a marker for that log instead.
 
 ## Limits
 
 - The header shows only that no proxy replaced it. A proxy that cancels puts, and replaces it, is not detected.
 - Versioning that begins between an erasure's purges and its last deletion of pages, or that no running replica has seen, is not detected.
-- Content is in the bucket from a late put until the next sweep. The sweeps of a retired log end with the log of the replica that retired it; `fsck --collect` remains.
+- Content is in the bucket from a late put until the next sweep. The last sweeps are [stored](../../bugs/open/duplicated-upload-after-erasure.md#the-bound), so they survive any stop.
 - Each retirement costs two more listings, and for a stream's writer also the reads of its tombstones and of the members' roots.
 
 ## Tests
