@@ -1,5 +1,6 @@
 package io.orgledger.testkit.check;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.RunNames;
@@ -33,6 +34,7 @@ public final class HistoryChecker {
   private final List<HistorySummary> recorders = new ArrayList<>();
   private @Nullable AuditCheck audit;
   private long uncertainWriteCount;
+  private boolean mayRejectPeriodEnd;
 
   private HistoryChecker() {}
 
@@ -50,9 +52,15 @@ public final class HistoryChecker {
     return checker.checkRecorders(null, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ATTEMPT);
   }
 
-  /** Checks the history of a simulation, which has one recorder and the webhook receiver. */
-  public static Findings checkRecords(List<HistoryRecord> history) {
+  /**
+   * Checks the history of a simulation, which has one recorder and the webhook receiver.
+   *
+   * @param mayRejectPeriodEnd whether the clocks of both a replica and the store have shown the
+   *     period end of the callers' invoices as a future time
+   */
+  public static Findings checkRecords(List<HistoryRecord> history, boolean mayRejectPeriodEnd) {
     var checker = new HistoryChecker();
+    checker.mayRejectPeriodEnd = mayRejectPeriodEnd;
     try {
       var recorder = new HistorySummary(history::forEach);
       checker.addSummary(recorder);
@@ -160,10 +168,13 @@ public final class HistoryChecker {
     return recordsByKey;
   }
 
-  private static boolean isExpectedRejection(KeyRecords records, Attempt attempt) {
+  private boolean isExpectedRejection(KeyRecords records, Attempt attempt) {
     String code = attempt.getErrorCode();
     return switch (attempt.getKind()) {
-      case INVOICE, PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
+      case INVOICE ->
+          code.equals(Rejections.ALREADY_EXISTS)
+              || (mayRejectPeriodEnd && code.equals(ErrorCodes.INVALID));
+      case PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
       case TRANSACTION -> code.equals(Rejections.CONDITION_FAILED);
       case VOID, WRITE_OFF, COLLECT, DECLINE ->
           code.equals(Rejections.INVALID_STATUS)

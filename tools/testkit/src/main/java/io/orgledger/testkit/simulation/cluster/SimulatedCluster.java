@@ -68,6 +68,7 @@ public final class SimulatedCluster {
   private double javaClientShare;
   private double deliveryFailureProbability;
   private boolean damageAllowed;
+  private long earliestAgreedMillis = Long.MAX_VALUE;
   private long nextActionId = 1;
   private long nextAttemptId = 1;
 
@@ -147,6 +148,15 @@ public final class SimulatedCluster {
     javaClientShare = share;
   }
 
+  /** Sends the request of {@code sender} to the replica that it names. */
+  public Call runWithoutJavaClient(Supplier<Call> sender) {
+    double share = javaClientShare;
+    javaClientShare = 0;
+    Call call = sender.get();
+    javaClientShare = share;
+    return call;
+  }
+
   public SimulatedReplica startReplica(String name, String address) {
     SimulatedProcess process = world.startProcess(address);
     if (machineSampler != null) {
@@ -171,6 +181,22 @@ public final class SimulatedCluster {
 
   private SimulatedApplication createApplication(SimulatedProcess process) {
     return new SimulatedApplication(model, new ClockAudit(world, process));
+  }
+
+  /** Must follow each step of a clock. */
+  public void recordClockStep() {
+    for (SimulatedReplica replica : getLiveReplicas()) {
+      SimulatedProcess process = replica.getProcess();
+      earliestAgreedMillis =
+          Math.min(
+              earliestAgreedMillis,
+              Math.max(process.getWallMillis(), process.getStore().getClockMillis()));
+    }
+  }
+
+  /** Returns whether a step has put the clocks of both a replica and the store before a time. */
+  public boolean haveBothClocksPreceded(long epochMillis) {
+    return earliestAgreedMillis < epochMillis;
   }
 
   /** Returns every replica that was ever started. */

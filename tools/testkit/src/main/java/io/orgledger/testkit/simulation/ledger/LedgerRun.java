@@ -35,6 +35,7 @@ public final class LedgerRun {
   /** Ends the wait for a key that saves writes forever without finishing its work. */
   private static final Duration WORK_TIMEOUT = Duration.ofMinutes(5);
 
+  private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final List<HistoryRecord> history = new ArrayList<>();
   private final StoreInspector inspector;
@@ -47,6 +48,7 @@ public final class LedgerRun {
   private final int keyCount;
 
   private LedgerRun(SimulatedCluster cluster, Sampler sampler) {
+    this.cluster = cluster;
     world = cluster.getWorld();
     inspector = new StoreInspector(world);
     receiver = new SimulatedReceiver(world, sampler, inspector, history);
@@ -107,7 +109,9 @@ public final class LedgerRun {
             .setIsQuiescent(true);
     history.add(HistoryRecord.newBuilder().setHeader(header).build());
     history.add(HistoryRecord.newBuilder().setSettledMicros(settledMillis * 1_000).build());
-    Findings findings = HistoryChecker.checkRecords(history);
+    Findings findings =
+        HistoryChecker.checkRecords(
+            history, cluster.haveBothClocksPreceded(LedgerWorkload.EARLIEST_INVOICE_MILLIS));
     Violation.check(
         findings.countViolations() == 0,
         "ledger: %s",

@@ -207,8 +207,9 @@ final class FaultInjector {
 
   private void jumpClock(Consumer<Duration> clock, Duration size) {
     Duration offset = sampler.sampleBoolean(0.5) ? size : size.negated();
-    clock.accept(offset);
-    scheduleUndo(() -> clock.accept(offset.negated()));
+    Consumer<Duration> recordedClock = clock.andThen(step -> cluster.recordClockStep());
+    recordedClock.accept(offset);
+    scheduleUndo(() -> recordedClock.accept(offset.negated()));
   }
 
   private List<String> getAddresses() {

@@ -37,6 +37,7 @@ final class LivenessCheck {
 
   private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration MERGE_PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -112,6 +113,7 @@ final class LivenessCheck {
     GarbageCheck garbage = new GarbageCheck(cluster);
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
     waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
+    waitForMerges();
     waitUntilResolved(this::findLeakedReservation, CLEANUP_TIMEOUT);
     waitUntilResolved(this::findLeakedSlot, CLEANUP_TIMEOUT);
     // Last, since a checkpoint during such a read may fail it, and the caller then reads the store.
@@ -215,6 +217,31 @@ final class LivenessCheck {
     }
   }
 
+  /**
+   * On tiny pages, a burst of writes leaves hundreds of id runs, and a replica that merges them is
+   * not idle. So the checks of idle replicas start once the number of runs has stopped falling for
+   * {@link #MERGE_PROGRESS_TIMEOUT}. With the default pages, they start at once.
+   */
+  private void waitForMerges() {
+    if (cluster.getSettings().engine().state().equals(StateSettings.DEFAULT)) {
+      return;
+    }
+    int previousCount = Integer.MAX_VALUE;
+    while (!areMergesFinished() && countIdRuns() < previousCount) {
+      previousCount = countIdRuns();
+      world.runUntil(this::areMergesFinished, MERGE_PROGRESS_TIMEOUT);
+    }
+  }
+
+  private boolean areMergesFinished() {
+    return cluster.getLiveReplicas().stream()
+        .allMatch(replica -> replica.getMetric("id_merges_running") == 0);
+  }
+
+  private int countIdRuns() {
+    return keys.stream().mapToInt(key -> audit.getHead(key).getSnapshot().getIdRunsCount()).sum();
+  }
+
   private boolean hasJobs(String key) {
     return audit.getSavedDueMillis(key) != 0;
   }
@@ -222,19 +249,40 @@ final class LivenessCheck {
   private void checkWrites(List<String> targetKeys) {
     List<Call> calls = new ArrayList<>();
     for (String key : targetKeys) {
-      var write = cluster.createWrite(key, Action.Kind.ADD, 0, 1, /* timestamped= */ false);
+      var write = createWrite(key);
       calls.add(cluster.submitWrite(sampleReplica(), write, WRITE_TIMEOUT));
       waitIfBatchIsFull(calls);
     }
     waitForResponses(calls);
     for (int index = 0; index < calls.size(); index++) {
       Call call = calls.get(index);
-      if (isRefusedAtKeyLimit(targetKeys.get(index), call)) {
+      if (isRefusedAtKeyLimit(targetKeys.get(index), call)
+          || isRefusedOnReplicaAfterClientTimeout(targetKeys.get(index), call)) {
         keys.remove(targetKeys.get(index));
       } else {
         check(call.isAcknowledged(), "promise 5: %s", call);
       }
     }
+  }
+
+  /**
+   * The Java client retries a refusal until its timeout, so its last attempt may have had no time
+   * for an answer. The key must then be refused in a single attempt on a replica.
+   */
+  private boolean isRefusedOnReplicaAfterClientTimeout(String key, Call call) {
+    if (call.getStatus() != Response.Status.STATUS_UNKNOWN
+        || !call.getResponse().getErrorMessage().startsWith("no result before the timeout")) {
+      return false;
+    }
+    Call attempt =
+        cluster.runWithoutJavaClient(
+            () -> cluster.submitWrite(sampleReplica(), createWrite(key), WRITE_TIMEOUT));
+    waitForResponses(List.of(attempt));
+    return isRefusedAtKeyLimit(key, attempt);
+  }
+
+  private SimulatedCluster.ClientWrite createWrite(String key) {
+    return cluster.createWrite(key, Action.Kind.ADD, 0, 1, /* timestamped= */ false);
   }
 
   /** Only a key that has never had a holder may be refused, and only by a replica at the limit. */
