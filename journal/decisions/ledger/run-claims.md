@@ -8,7 +8,7 @@ Earlier bugs had the same cause, and each had added one more search.
 
 | Option | Verdict |
 | --- | --- |
-| An edit back restores the period mapping | [Tried earlier](../../bugs/open/undone-schedule-loses-periods.md): breaks a restore |
+| An edit back restores the period mapping | [Tried earlier](../../bugs/fixed/ledger/undone-schedule-loses-periods.md): breaks a restore |
 | Key a claim by its period | Periods are not unique among pending runs, since a reset can repeat one. Scheduled times are |
 | A claim without a run keeps only its last time | `0 5`, `0 9`, `0 3,15`, `0 5` leaves it at 09:00, which the old search handled |
 | Move claims by the job's own mapping | A reset makes the period of one run the time of another |
@@ -36,6 +36,23 @@ Edits that keep the number of runs a day gave none. With other edits, of 1,000 s
 
 Three of the five refuse a caller's second invoice for a day with 409. One omits a run and one bills an additional run, each after at least four edits of which two change the number of runs a day. The stored job does not say when an invoice was created, so the derivation cannot be exact.
 
-**What remains.** After an undone schedule the runs still have other periods, so a restore must recreate their invoices. Below level 3 the model test leaves out unrelated schedules, so only `RunClaimTest` and the example above cover them there.
+**Uncertain claims.** So the derivation no longer guesses. A position that the invoice has had in only some of the histories that fit the stored job is *uncertain*: one in a schedule that may precede the invoice,
+or in one that only `schedule_history` or `run_moves` names. Certain positions are assigned first. A run that a claim gets only through an uncertain one fails with `confirmation_required`, until the operator creates `JOB-PERIOD_`.
+
+The test now counts the seeds in which 0.2.0 and level 3 issue the same invoices, and derived claims silently give another number of them. The first row has the earlier comparison, by number alone.
+
+| Change, cumulative | Seeds for each mode | Mixed, level 2, upgrade |
+| --- | --- | --- |
+| None | 8,000 | 2, 6, 26 |
+| Claims that are stored at level 3 get their former positions even if their period has a run; positions before the invoice are uncertain | 4,000 | 1, 0, 5 |
+| The current and one-time schedules count as the invoice's possible origin | 6,000 | 0, 1, 1 |
+| Positions from `schedule_history`; at level 3, an invoice that names a former time gets its former positions | 12,000 | 0, 1, 2 |
+| Positions from `run_moves`, and from the later schedules of the history | 12,000 | pending |
+
+Most additional runs had one cause: the search of former schedules was skipped, for speed, also when its result was stored. My first guess, that they were ambiguous, was wrong.
+Deriving positions for past periods too made the job's own last invoice an uncertain claim, which both property tests found.
+
+The price is a failed run in 5% to 14% of these seeds, in which every fourth edit changes the number of runs a day. With edits that keep that number, none of 3,000 seeds had one.
+Many of those runs were double charges in 0.2.0, such as after `10 UTC; invoice; 10,15 UTC; 8 UTC`. Where two runs of a day fit an invoice, 0.2.0 and the derivation can still choose different ones, with the same number of invoices.
 
 **Test.** `RunClaimPropertyTest` (300 seeds of 40 steps at each of three upgrade times), `RunClaimTest`, `JobUndoTest`

@@ -6,7 +6,7 @@ Noted as a limit of an earlier fix. The jobs developer, a model, reproduced it o
 
 **Cause.** Hourly runs correspond by their order in an hour of UTC, but their offsets paired local times.
 
-**Fix.** `PeriodMappings` pairs the times of two hourly schedules in UTC, [if the edit moves them by a fraction of an hour](../../open/undone-schedule-loses-periods.md).
+**Fix.** `PeriodMappings` pairs the times of two hourly schedules in UTC, [if the edit moves them by a fraction of an hour](undone-schedule-loses-periods.md).
 
 **Cost.** The offsets of such an edit are fixed. In Lord Howe, whose daylight saving is half an hour, its periods follow that transition.
 

@@ -9,10 +9,13 @@ import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.invoice.InvoiceStore;
 import io.orgledger.ledger.job.PendingRuns.Run;
+import io.orgledger.ledger.proto.FormerSchedule;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.RunClaim;
 import io.orgledger.ledger.proto.RunPosition;
+import io.orgledger.ledger.proto.ScheduleRecord;
 import io.orgledger.ledger.storage.EntryNames;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -37,12 +40,16 @@ final class ClaimDerivation {
   private final String jobId;
   private final RunResolver resolver;
 
+  /** Whether later edits will move the claims, which then need all their former positions. */
+  private final boolean isStored;
+
   /** By invoice number: the periods that the invoice has reserved, and the time in its id. */
   private final Map<Long, List<Instant>> periodTimes = new TreeMap<>();
 
   private final Map<Long, Instant> idTimes = new HashMap<>();
 
-  ClaimDerivation(Transaction transaction, Job job) {
+  ClaimDerivation(Transaction transaction, Job job, boolean isStored) {
+    this.isStored = isStored;
     this.transaction = transaction;
     this.job = job;
     jobId = job.getDefinition().getId();
@@ -96,8 +103,13 @@ final class ClaimDerivation {
     Instant idTime = parseTime(invoice.getId()).orElse(null);
     List<RunPosition> positions = new ArrayList<>();
     // Searching the former schedules takes most of a derivation's time.
-    if (periods.stream().allMatch(time -> resolver.getRuns().findByPeriod(time).isEmpty())) {
+    if (isStored
+        || periods.stream().allMatch(time -> resolver.getRuns().findByPeriod(time).isEmpty())) {
       periods.stream().distinct().forEach(time -> positions.addAll(listPositions(time, idTime)));
+      // The invoice of a past period may be the job's own.
+      if (idTime != null && periods.get(0).toEpochMilli() > JobPeriods.getLastPeriodMillis(job)) {
+        positions.addAll(listHistoryPositions(idTime));
+      }
     }
     if (idTime != null) {
       idTimes.put(number, idTime);
@@ -118,26 +130,67 @@ final class ClaimDerivation {
 
   /** Earliest first, since the first run that passes the period ends its former positions. */
   private Stream<Run> findFormerRun(RunClaim claim) {
-    Instant idTime = idTimes.get(claim.getInvoiceNumber());
     return getPeriodTimes(claim.getInvoiceNumber()).stream()
-        .flatMap(time -> resolver.streamFormerRuns(time, listPositions(time, idTime)))
+        .flatMap(time -> resolver.streamFormerRuns(time, claim.getPositionsList()))
         .sorted(Comparator.comparing(Run::time));
   }
 
   /**
-   * Returns the former positions of an invoice's period, newest first. The invoice was created in
-   * the schedule that has {@code idTime}, and had no run in older ones. Their positions match only
-   * a run at the same time, as in release 0.2.0.
+   * Returns the former positions of an invoice's period, newest first. The invoice was created in a
+   * schedule that has {@code idTime}, and had no run in older ones. So the positions that precede
+   * the newest such schedule are uncertain. Those that precede the oldest one match only a run at
+   * the same time, as in release 0.2.0.
    */
   private List<RunPosition> listPositions(Instant periodTime, @Nullable Instant idTime) {
+    List<FormerSchedule> schedules = job.getFormerSchedulesList();
+    List<Boolean> hasIdTime =
+        Stream.concat(
+                Stream.of(job.getDefinition()),
+                schedules.stream().map(FormerSchedule::getDefinition))
+            .map(schedule -> idTime != null && new JobSchedule(schedule).isRun(idTime))
+            .toList();
     List<RunPosition> positions = new ArrayList<>();
-    boolean precedesInvoice = false;
-    for (RunPosition position : resolver.listFormerPositions(periodTime)) {
-      Instant time = Instant.ofEpochMilli(position.getRunMillis());
-      positions.add(precedesInvoice ? RunClaims.createFixedPosition(time) : position);
-      precedesInvoice |= time.equals(idTime);
+    for (int index = 0; index < schedules.size(); index++) {
+      boolean mayPrecedeInvoice = hasIdTime.subList(0, index + 1).contains(true);
+      boolean mayFollowInvoice = hasIdTime.lastIndexOf(true) > index;
+      RunPosition position =
+          resolver.findFormerPosition(schedules.get(index), periodTime).orElse(null);
+      if (position != null && !mayPrecedeInvoice) {
+        positions.add(position);
+      } else if (position != null) {
+        Instant time = Instant.ofEpochMilli(position.getRunMillis());
+        positions.add(
+            RunClaims.markUncertain(
+                mayFollowInvoice ? position : RunClaims.createFixedPosition(time)));
+      }
     }
     return positions;
+  }
+
+  /**
+   * Returns the runs that the invoice may have had in schedules without a stored period mapping:
+   * those of the job's history, and the former times of a one-time run.
+   */
+  private List<RunPosition> listHistoryPositions(Instant idTime) {
+    List<JobDefinition> schedules =
+        job.getScheduleHistoryList().stream().map(ScheduleRecord::getSchedule).toList();
+    List<RunPosition> positions = new ArrayList<>();
+    for (int index = 0; index < schedules.size(); index++) {
+      if (new JobSchedule(schedules.get(index)).isRun(idTime)) {
+        RunPosition original = RunClaims.createPosition(schedules.get(index), idTime);
+        for (JobDefinition later : schedules.subList(0, index + 1)) {
+          Instant time = new RunCorrespondence(later, transaction.getTime()).mapTime(original);
+          if (new JobSchedule(later).isRun(time)) {
+            positions.add(RunClaims.createPosition(later, time));
+          }
+        }
+      }
+    }
+    job.getRunMovesList().stream()
+        .filter(move -> move.getFormerMillis() == idTime.toEpochMilli())
+        .map(move -> RunClaims.createFixedPosition(Instant.ofEpochMilli(move.getCurrentMillis())))
+        .forEach(positions::add);
+    return positions.stream().distinct().map(RunClaims::markUncertain).toList();
   }
 
   private List<Instant> getPeriodTimes(long number) {

@@ -61,14 +61,17 @@ final class JobPeriods {
     return PeriodMappings.newPeriodFunction(definition, mapping).apply(run);
   }
 
+  static FormerSchedule createSchedule(JobDefinition definition, PeriodMapping mapping) {
+    return FormerSchedule.newBuilder()
+        .setDefinition(JobSchedule.removeAction(definition))
+        .setPeriodMapping(mapping)
+        .build();
+  }
+
   /** Gives {@code job}, which still has its old definition, the mapping of {@code edited}. */
   static void updateMapping(
       Job.Builder job, JobDefinition edited, @Nullable Duration shift, Instant now) {
-    FormerSchedule former =
-        FormerSchedule.newBuilder()
-            .setDefinition(JobSchedule.removeAction(job.getDefinition()))
-            .setPeriodMapping(job.getPeriodMapping())
-            .build();
+    FormerSchedule former = createSchedule(job.getDefinition(), job.getPeriodMapping());
     PeriodMappings.deriveMapping(job, edited, shift, now)
         .ifPresentOrElse(job::setPeriodMapping, job::clearPeriodMapping);
     if (hasMovedRuns(job) || job.hasPeriodMapping()) {

@@ -35,6 +35,10 @@ final class JobSchedule {
     return cron != null && cron.isRun(time);
   }
 
+  boolean isRun(Instant time) {
+    return cron == null ? time.toEpochMilli() == definition.getRunAtMillis() : cron.isRun(time);
+  }
+
   boolean hasEquivalentCron(JobSchedule other) {
     return cron != null
         && other.cron != null

@@ -153,6 +153,7 @@ public final class Jobs {
     }
     Job.Builder edited =
         new JobEdit(previous, definition, getEditTime(previous, now)).apply(failed);
+    RepeatedEdits.recordEdit(transaction, previous, edited);
     RunClaimStore.openClaims(transaction, previous).applyEdit(edited.build());
     return storeJob(transaction, edited);
   }

@@ -28,8 +28,9 @@ interface RunClaimStore {
     if (transaction.get(markerName) != null) {
       return stored;
     }
-    List<RunClaim> claims = new ClaimDerivation(transaction, job).deriveClaims();
-    if (transaction.getFeatureLevel() < MIN_FEATURE_LEVEL) {
+    boolean isStored = transaction.getFeatureLevel() >= MIN_FEATURE_LEVEL;
+    List<RunClaim> claims = new ClaimDerivation(transaction, job, isStored).deriveClaims();
+    if (!isStored) {
       return new Derived(transaction, job, claims);
     }
     transaction.put(markerName, new byte[0]);

@@ -40,10 +40,20 @@ final class RunClaims {
         JobDefinition.newBuilder().setRunAtMillis(time.toEpochMilli()).build(), time);
   }
 
-  static RunClaim attachClaim(RunClaim claim, Run run) {
+  /** Returns whether only an operator can tell if {@code claim} replaces the run that it has. */
+  static boolean isUncertain(RunClaim claim) {
+    return claim.hasRunMillis() && claim.getPositions(0).getIsUncertain();
+  }
+
+  static RunPosition markUncertain(RunPosition position) {
+    return position.toBuilder().setIsUncertain(true).build();
+  }
+
+  static RunClaim attachClaim(RunClaim claim, Run run, boolean isUncertain) {
+    RunPosition added = createPosition(run.schedule(), run.nominalTime());
     List<RunPosition> positions =
         Stream.concat(
-                Stream.of(createPosition(run.schedule(), run.nominalTime())),
+                Stream.of(isUncertain ? markUncertain(added) : added),
                 claim.getPositionsList().stream()
                     .filter(position -> !position.getSchedule().equals(run.schedule())))
             .limit(1 + JobPeriods.MAX_FORMER_SCHEDULE_COUNT)
@@ -70,28 +80,41 @@ final class RunClaims {
 
   /**
    * Attaches each claim to the first of its candidate runs that no other claim has, and detaches
-   * the rest. Each of {@code rules} is applied to all claims before the next one.
+   * the rest. Each of {@code rules} is applied to all claims before the next one, and all rules see
+   * the certain positions before any sees the uncertain ones.
    */
   static List<RunClaim> assignRuns(
       List<RunClaim> claims, List<Function<RunClaim, Stream<Run>>> rules) {
     Set<Instant> claimedTimes = new HashSet<>();
     List<RunClaim> result = new ArrayList<>();
     List<RunClaim> remaining = claims;
-    for (Function<RunClaim, Stream<Run>> rule : rules) {
-      List<RunClaim> unassigned = new ArrayList<>();
-      for (RunClaim claim : remaining) {
-        Optional<Run> run =
-            rule.apply(claim).filter(found -> !claimedTimes.contains(found.time())).findFirst();
-        if (run.isPresent()) {
-          claimedTimes.add(run.get().time());
-          result.add(attachClaim(claim, run.get()));
-        } else {
-          unassigned.add(claim);
+    for (boolean isUncertain : new boolean[] {false, true}) {
+      for (Function<RunClaim, Stream<Run>> rule : rules) {
+        List<RunClaim> unassigned = new ArrayList<>();
+        for (RunClaim claim : remaining) {
+          Optional<Run> run =
+              rule.apply(isUncertain ? claim : removeUncertainPositions(claim))
+                  .filter(found -> !claimedTimes.contains(found.time()))
+                  .findFirst();
+          if (run.isPresent()) {
+            claimedTimes.add(run.get().time());
+            result.add(attachClaim(claim, run.get(), isUncertain));
+          } else {
+            unassigned.add(claim);
+          }
         }
+        remaining = unassigned;
       }
-      remaining = unassigned;
     }
     remaining.forEach(claim -> result.add(claim.toBuilder().clearRunMillis().build()));
     return result;
+  }
+
+  private static RunClaim removeUncertainPositions(RunClaim claim) {
+    RunClaim.Builder certain = claim.toBuilder().clearPositions();
+    claim.getPositionsList().stream()
+        .filter(position -> !position.getIsUncertain())
+        .forEach(certain::addPositions);
+    return (isUncertain(claim) ? certain.clearRunMillis() : certain).build();
   }
 }

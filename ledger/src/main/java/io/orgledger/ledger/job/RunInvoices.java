@@ -4,6 +4,7 @@ import static io.orgledger.ledger.invoice.InvoicePeriods.PERIOD_SUFFIX;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.invoice.InvoiceIssuer;
@@ -15,6 +16,8 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.RunClaim;
+import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Rejections;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +60,9 @@ public final class RunInvoices {
       var invoices = new RunInvoices(transaction, job);
       List<Target> targets = invoices.listTargets(invoiceId, named, statedPeriodId != null);
       if (!targets.isEmpty()) {
-        Target target = invoices.selectTarget(invoiceId, targets);
+        Target target =
+            invoices.selectTarget(
+                invoiceId, targets, statedPeriodId != null || named.hasPeriodSuffix());
         String periodId =
             statedPeriodId != null
                 ? statedPeriodId
@@ -80,11 +85,25 @@ public final class RunInvoices {
     Instant periodTime = JobPeriods.getNextPeriodTime(job);
     String periodId = invoices.formatId(periodTime);
     RunClaim claim = invoices.claims.findClaim(Instant.ofEpochMilli(job.getNextRunAtMillis()));
+    if (claim != null && RunClaims.isUncertain(claim)) {
+      throw newAmbiguity(
+          job,
+          periodId,
+          "the job's edits below feature level 3 do not show whether invoice number "
+              + claim.getInvoiceNumber()
+              + " replaces it");
+    }
     if (claim != null) {
       invoices.claims.consumeClaim(claim);
       // A later invoice for this run is then refused.
       InvoicePeriods.reservePeriodId(transaction, periodId, claim.getInvoiceNumber());
       return;
+    }
+    if (RepeatedEdits.isNextPeriodMissing(job)) {
+      throw newAmbiguity(
+          job,
+          periodId,
+          "an edit that was repeated after the restore has no run with its period, so the source may have billed it under another id");
     }
     InvoiceDraft.checkRequest(request);
     String id = request.getId();
@@ -98,6 +117,17 @@ public final class RunInvoices {
         transaction,
         request.toBuilder().setId(id).build(),
         invoices.findUnusedPeriodId(periodTime));
+  }
+
+  /** Fails the next run of {@code job} until a caller's invoice claims it. */
+  private static RejectedException newAmbiguity(Job job, String periodId, String reason) {
+    return new RejectedException(
+        Rejections.CONFIRMATION_REQUIRED,
+        "the run at %s needs your invoice: %s; create the invoice %s, with one line of 0 if the run is already billed"
+            .formatted(
+                Instant.ofEpochMilli(job.getNextRunAtMillis()),
+                reason,
+                InvalidInputException.quoteText(periodId + PERIOD_SUFFIX)));
   }
 
   /** A stated period takes precedence, unless the repeated edits have given its run another one. */
@@ -124,14 +154,23 @@ public final class RunInvoices {
         : pending;
   }
 
-  /** Returns the first of {@code targets} that has no invoice, or rejects {@code invoiceId}. */
-  private Target selectTarget(String invoiceId, List<Target> targets) {
+  /**
+   * Returns the first of {@code targets} that has no invoice, or rejects {@code invoiceId}. An
+   * invoice that {@code namesPeriod} replaces an uncertain claim.
+   */
+  private Target selectTarget(String invoiceId, List<Target> targets, boolean namesPeriod) {
     return targets.stream()
-        .filter(target -> findInvoice(target) == null)
+        .filter(target -> findInvoice(target) == null || (namesPeriod && hasUncertainClaim(target)))
         .findFirst()
         .orElseThrow(
             () ->
                 InvoicePeriods.newConflict(invoiceId, requireNonNull(findInvoice(targets.get(0)))));
+  }
+
+  private boolean hasUncertainClaim(Target target) {
+    Run run = target.run();
+    RunClaim claim = run == null ? null : claims.findClaim(run.time());
+    return claim != null && RunClaims.isUncertain(claim);
   }
 
   private @Nullable Invoice findInvoice(Target target) {
@@ -148,16 +187,20 @@ public final class RunInvoices {
         RunClaims.createClaim(
             invoiceNumber, target.periodTime(), List.of(RunClaims.createFixedPosition(namedTime)));
     Run run = target.run();
-    if (run != null) {
-      claims.addClaim(RunClaims.attachClaim(claim, run));
-    } else if (!RunClaims.isExpired(claim, job)) {
+    if (run == null && RunClaims.isExpired(claim, job)) {
+      return;
+    }
+    if (run == null
+        || !(run.time().equals(namedTime) || run.periodTime().equals(target.periodTime()))) {
       // An edit may bring back the run that a former schedule had for this period.
       var resolver = new RunResolver(job, transaction.getTime());
-      claims.addClaim(
+      claim =
           claim.toBuilder()
               .addAllPositions(resolver.listFormerPositions(target.periodTime()))
-              .build());
+              .build();
     }
+    claims.addClaim(
+        run == null ? claim : RunClaims.attachClaim(claim, run, /* isUncertain= */ false));
   }
 
   /** The period id of a run is taken if the claim of that invoice has moved to another run. */

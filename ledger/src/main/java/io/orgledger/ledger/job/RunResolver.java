@@ -3,6 +3,7 @@ package io.orgledger.ledger.job;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.job.PendingRuns.Run;
 import io.orgledger.ledger.proto.DueRuns;
+import io.orgledger.ledger.proto.FormerSchedule;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PeriodMapping;
@@ -112,17 +113,18 @@ final class RunResolver {
 
   /** Returns the times that former schedules gave to {@code periodTime}, unless it is past. */
   List<RunPosition> listFormerPositions(Instant periodTime) {
-    if (periodTime.toEpochMilli() <= JobPeriods.getLastPeriodMillis(job)) {
-      return List.of();
-    }
     return job.getFormerSchedulesList().stream()
-        .flatMap(
-            former ->
-                PendingRuns.findTimeOfPeriod(
-                    former.getDefinition(), former.getPeriodMapping(), periodTime)
-                    .map(time -> RunClaims.createPosition(former.getDefinition(), time))
-                    .stream())
+        .flatMap(former -> findFormerPosition(former, periodTime).stream())
         .toList();
+  }
+
+  Optional<RunPosition> findFormerPosition(FormerSchedule former, Instant periodTime) {
+    if (periodTime.toEpochMilli() <= JobPeriods.getLastPeriodMillis(job)) {
+      return Optional.empty();
+    }
+    return PendingRuns.findTimeOfPeriod(
+            former.getDefinition(), former.getPeriodMapping(), periodTime)
+        .map(time -> RunClaims.createPosition(former.getDefinition(), time));
   }
 
   /** Returns the periods that the job's schedules give to {@code time}, in ascending order. */

@@ -14,7 +14,9 @@ public final class Rejections {
   /** The status of the invoice, job or delivery does not allow the operation. */
   public static final String INVALID_STATUS = "invalid_status";
 
-  /** A collection is too old to be resent, unless an operator confirms that it has no charge. */
+  /**
+   * A collection is too old to be resent, or a run may already be billed. An operator must decide.
+   */
   public static final String CONFIRMATION_REQUIRED = "confirmation_required";
 
   /** A transaction's condition, or the {@code min} or {@code max} of an addition, does not hold. */

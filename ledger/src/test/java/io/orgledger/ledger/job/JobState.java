@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /**
  * The entries and the timer of an organization with the invoice job {@code j}, in a map. The real
@@ -36,6 +35,7 @@ final class JobState {
   Instant time;
   boolean paused;
   int featureLevel = 3;
+  Instant lossyRestoreTime;
 
   final Map<String, byte[]> entries = new HashMap<>();
   private final Transaction transaction =
@@ -120,8 +120,10 @@ final class JobState {
 
   /** Returns the invoices, oldest first. */
   List<Invoice> listInvoices() {
-    return LongStream.rangeClosed(1, transaction.getLong(EntryNames.LAST_INVOICE_NUMBER))
-        .mapToObj(number -> Invoices.GET.execute(transaction, readStoredInvoice(number).getId()))
+    return scanEntries(NameRange.ofPrefix(EntryNames.INVOICE_PREFIX), Integer.MAX_VALUE).stream()
+        .map(
+            entry ->
+                Invoices.GET.execute(transaction, Codecs.INVOICE.decode(entry.value()).getId()))
         .toList();
   }
 
@@ -227,6 +229,9 @@ final class JobState {
   private Object invokeMethod(Object proxy, Method method, Object[] arguments) throws Throwable {
     if (method.getName().equals("getFeatureLevel")) {
       return featureLevel;
+    }
+    if (method.getName().equals("findLossyRestoreTime")) {
+      return lossyRestoreTime;
     }
     if (method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, arguments);

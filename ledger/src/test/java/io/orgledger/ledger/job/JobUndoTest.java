@@ -1,9 +1,11 @@
 package io.orgledger.ledger.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.value.Rejections;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits that return an invoice job to one of its earlier schedules. */
 class JobUndoTest {
+  private static final String UNDONE_SCHEDULES = "0 3,15 1 * *@NY;0 0 1 * *@NY;0 0 1 * *@UTC";
+
   private final JobState state = new JobState(Instant.parse("2027-02-02T15:07:00Z"));
 
   @ParameterizedTest
@@ -93,13 +97,43 @@ class JobUndoTest {
 
   @Test
   void repeatsWebhookIdsOfRecreatedInvoicesAfterUndoneSchedule() {
-    checkRestoreAfterUndoneSchedule(/* recreatesInvoices= */ true);
+    JobState restored = restoreAfterEdits(UNDONE_SCHEDULES);
+    restored.recreateInvoices(state);
+
+    checkWebhookIds(restored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {UNDONE_SCHEDULES, "0 3,15 1 * *@NY", "0 0 2 * *@NY;0 0 1 * *@NY", "0 0 2 * *@NY"})
+  void billsNoDueRunWhosePeriodIsMissingInRepeatedEdit(String schedules) {
+    JobState restored = restoreAfterEdits(schedules);
+
+    assertThatThrownBy(() -> restored.fireUntil(1))
+        .isInstanceOfSatisfying(
+            RejectedException.class,
+            error -> assertThat(error.getCode()).isEqualTo(Rejections.CONFIRMATION_REQUIRED))
+        .hasMessageContaining("\"j-2027-03-01T06:00:00Z_\"");
+    assertThat(restored.listInvoices()).isEmpty();
+
+    restored.createInvoice("j-2027-03-01T06:00:00Z_", 0);
+    restored.fireUntil(1);
+    assertThat(restored.listInvoices()).extracting(Invoice::getTotal).containsExactly(0L);
   }
 
   @Test
-  @ExpectedFailure(message = "restored webhook ids")
-  void repeatsWebhookIdsOfDueRunsAfterUndoneSchedule() {
-    checkRestoreAfterUndoneSchedule(/* recreatesInvoices= */ false);
+  void repeatsWebhookIdsOfRefusedRunsOnceTheirInvoicesAreRecreated() {
+    JobState restored = restoreAfterEdits(UNDONE_SCHEDULES);
+    assertThatThrownBy(() -> restored.fireUntil(1)).isInstanceOf(RejectedException.class);
+    restored.paused = true;
+    restored.recreateInvoices(state);
+
+    checkWebhookIds(restored);
+  }
+
+  @Test
+  void repeatsWebhookIdsOfDueRunsIfRepeatedEditsKeepTheirPeriods() {
+    checkWebhookIds(restoreAfterEdits("0 3 1 * *@NY;0 0 1 * *@UTC"));
   }
 
   @Test
@@ -140,17 +174,19 @@ class JobUndoTest {
     }
   }
 
-  private void checkRestoreAfterUndoneSchedule(boolean recreatesInvoices) {
+  /** The source makes two runs after the edits, which are due when the restore repeats those. */
+  private JobState restoreAfterEdits(String schedules) {
     putSchedules(state, "0 6 1 * *@UTC;0 0 1 * *@NY");
     JobState restored = state.exportState();
-    String schedules = "0 3,15 1 * *@NY;0 0 1 * *@NY;0 0 1 * *@UTC";
     putSchedules(state, schedules);
     state.fireUntil(2);
     restored.time = state.time.plus(Duration.ofDays(7));
+    restored.lossyRestoreTime = restored.time;
     putSchedules(restored, schedules);
-    if (recreatesInvoices) {
-      restored.recreateInvoices(state);
-    }
+    return restored;
+  }
+
+  private void checkWebhookIds(JobState restored) {
     restored.fireUntil(3);
     state.fireUntil(3);
 

@@ -2,12 +2,15 @@ package io.orgledger.ledger.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.Rejections;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,16 +64,7 @@ class RunClaimTest {
     for (int featureLevel : new int[] {2, 3}) {
       var job = new JobState(state.time);
       job.featureLevel = featureLevel;
-      for (String step : steps.split("; ", -1)) {
-        String[] words = step.split(" ", -1);
-        if (step.equals("run_at")) {
-          job.putOneTimeJob(job.time.plusSeconds(60));
-        } else if (words.length == 1) {
-          job.createInvoice("j-2027-" + step + ":00Z", 2);
-        } else {
-          job.putJob("0 " + words[0] + " 1 * *", words[1], 1);
-        }
-      }
+      applySteps(job, steps);
 
       job.time = Instant.parse("2027-04-02T00:00:00Z");
       job.fireDueRuns();
@@ -79,6 +73,68 @@ class RunClaimTest {
           .as("the job's own invoices at level %d", featureLevel)
           .filteredOn(invoice -> invoice.getTotal() == 1)
           .hasSize(expectedInvoiceCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "8 UTC; 03-01T08:00; 10 UTC; 10,15 America/New_York; 8 Europe/Berlin; rise;"
+            + " 10,15 America/New_York | 3",
+        "9 America/New_York; 03-01T14:00; 10 UTC; 9 Europe/Berlin; rise; 10,15 UTC | 3"
+      })
+  void keepsFormerPositionsOfInvoiceFromBelowLevel3(String steps, int expectedInvoiceCount) {
+    state.featureLevel = 2;
+    applySteps(state, steps);
+
+    state.time = Instant.parse("2027-04-02T00:00:00Z");
+    state.fireDueRuns();
+
+    assertThat(state.listInvoices())
+        .filteredOn(invoice -> invoice.getTotal() == 1)
+        .hasSize(expectedInvoiceCount);
+  }
+
+  /** Each state also results from a history in which the invoice replaces the run. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10,15 Europe/Berlin; 9 UTC; 10,15 UTC; 04-01T15:00; 10 UTC; 9 America/New_York",
+        "10,15 UTC; 10,15 America/New_York; 03-01T20:00; 10 America/New_York; rise; 7 UTC",
+        "10 Europe/Berlin; 03-01T09:00; 7 America/New_York; 10,15 Europe/Berlin; rise;"
+            + " 7 America/New_York"
+      })
+  void failsRunOfUncertainClaimUntilAnInvoiceNamesItsPeriod(String steps) {
+    state.featureLevel = 2;
+    applySteps(state, steps);
+    state.time = Instant.parse("2027-04-02T00:00:00Z");
+
+    RejectedException error = catchThrowableOfType(RejectedException.class, state::fireDueRuns);
+
+    assertThat(error).isNotNull().hasMessageContaining("whether invoice number 1 replaces it");
+    assertThat(error.getCode()).isEqualTo(Rejections.CONFIRMATION_REQUIRED);
+    state.createInvoice(error.getMessage().split("\"", -1)[1], 3);
+    state.fireDueRuns();
+    assertThat(state.getJob().getRunCount()).isEqualTo(2);
+    assertThat(state.listInvoices())
+        .extracting(Invoice::getTotal)
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  /** The step {@code rise} sets feature level 3. */
+  private static void applySteps(JobState job, String steps) {
+    for (String step : steps.split("; ", -1)) {
+      String[] words = step.split(" ", -1);
+      if (step.equals("rise")) {
+        job.featureLevel = 3;
+      } else if (step.equals("run_at")) {
+        job.putOneTimeJob(job.time.plusSeconds(60));
+      } else if (words.length == 1) {
+        job.createInvoice("j-2027-" + step + ":00Z", 2);
+      } else {
+        job.putJob("0 " + words[0] + " 1 * *", words[1], 1);
+      }
     }
   }
 

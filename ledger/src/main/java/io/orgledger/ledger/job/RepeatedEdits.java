@@ -1,0 +1,63 @@
+package io.orgledger.ledger.job;
+
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.DueRuns;
+import io.orgledger.ledger.proto.FormerSchedule;
+import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.value.Rejections;
+import java.time.Instant;
+
+/**
+ * The edits that a restore repeats after a run has become due. The restored job keeps that run, but
+ * the source may have been edited before it. If one of the edits has no run with its period, the
+ * source may therefore have billed it under another webhook id, which no stored data shows.
+ */
+final class RepeatedEdits {
+  /** Every run rewrites them. */
+  private static final int MAX_SCHEDULE_COUNT = 100;
+
+  private RepeatedEdits() {}
+
+  /** Adds the schedule of {@code edited} to its runs that were not due in the export's job. */
+  static void recordEdit(Transaction transaction, Job previous, Job.Builder edited) {
+    Instant restoreTime = transaction.findLossyRestoreTime();
+    if (restoreTime == null
+        || !transaction.isPaused()
+        || previous.getLastRunAtMillis() > restoreTime.toEpochMilli()
+        || transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL) {
+      return;
+    }
+    long firstAddedMillis =
+        JobRuns.findDefinitionRun(previous).map(Instant::toEpochMilli).orElse(Long.MAX_VALUE);
+    FormerSchedule schedule =
+        JobPeriods.createSchedule(edited.getDefinition(), edited.getPeriodMapping());
+    for (DueRuns.Builder runs : edited.getEarlierRunsBuilderList()) {
+      if ((runs.getRepeatedSchedulesCount() > 0 || runs.getFirstRunMillis() >= firstAddedMillis)
+          && !runs.getRepeatedSchedulesList().contains(schedule)) {
+        runs.addRepeatedSchedules(schedule);
+        Rejections.checkLimit(
+            "a restored job with due runs",
+            runs.getRepeatedSchedulesCount(),
+            MAX_SCHEDULE_COUNT,
+            "schedules");
+      }
+    }
+  }
+
+  /** Returns whether a repeated edit has had no run with the period of the next run. */
+  static boolean isNextPeriodMissing(Job job) {
+    if (job.getEarlierRunsCount() == 0) {
+      return false;
+    }
+    DueRuns runs = job.getEarlierRuns(0);
+    FormerSchedule own = JobPeriods.createSchedule(runs.getDefinition(), runs.getPeriodMapping());
+    Instant periodTime = JobPeriods.getNextPeriodTime(job);
+    return runs.getRepeatedSchedulesList().stream()
+        .filter(schedule -> !schedule.equals(own))
+        .anyMatch(
+            schedule ->
+                PendingRuns.findTimeOfPeriod(
+                        schedule.getDefinition(), schedule.getPeriodMapping(), periodTime)
+                    .isEmpty());
+  }
+}
