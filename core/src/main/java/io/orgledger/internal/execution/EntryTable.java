@@ -14,7 +14,9 @@ import io.orgledger.internal.page.EntryNames;
 import io.orgledger.internal.state.StateEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,12 @@ final class EntryTable {
   private @Nullable Namespace lastNamespace;
   private @Nullable String lastName;
   private String lastStoredName = "";
+
+  /**
+   * The ledger's contested names in earlier such reads. A lookup of an absent name always reaches a
+   * page, so the first event of each quarter hour would wait for the store.
+   */
+  private @Nullable Set<String> earlierLedgerNames;
 
   /** The meter of the ledger's last usage history, whose other entries then need no lookup. */
   private String lastMeterName = "";
@@ -58,6 +66,14 @@ final class EntryTable {
         return unprefixed;
       }
     }
+    if (lastName != null
+        && LEDGER.equals(lastNamespace)
+        && mayBeUnprefixed(lastNamespace, lastName, lastStoredName)) {
+      if (earlierLedgerNames == null) {
+        earlierLedgerNames = new HashSet<>();
+      }
+      earlierLedgerNames.add(lastName);
+    }
     lastNamespace = namespace;
     lastName = name;
     lastStoredName = storedName;
@@ -84,7 +100,10 @@ final class EntryTable {
       return;
     }
     String storedName = StoredNames.encodeEntryName(namespace, name);
-    ByteString unprefixed = mayBeUnprefixed(namespace, name, storedName) ? overlay.get(name) : null;
+    boolean wasRead =
+        earlierLedgerNames != null && LEDGER.equals(namespace) && earlierLedgerNames.contains(name);
+    ByteString unprefixed =
+        !wasRead && mayBeUnprefixed(namespace, name, storedName) ? overlay.get(name) : null;
     if (unprefixed != null && isVisible(namespace, name, unprefixed)) {
       if (namespace != null && name.equals(ContestedNames.METER_COUNT)) {
         storedName = name;
