@@ -4,6 +4,9 @@ Only the jump of both clocks is open. [The time as an interval](../../decisions/
 
 The jump was a known issue, from the fault tester, a model. It stays open. The client tester, a model, found the last three symptoms.
 
+**Proof for that jump.** Let a design run a due job within a time D of a correction of both clocks; without some D, a corrected cluster would never bill. Let both clocks instead jump wrongly by the same amount, and return after D.
+Until then the holder reads the same wall clock, monotonic clock, `Date` and objects, so it runs the job, early. Peers do not help: in the first execution, their clocks are the ones that are still wrong.
+
 **Symptoms**, on real processes:
 
 - The clocks of holder and store jumped two days ahead for 20 s, and a job ran a day early. So it did at a replica that started in the jump.

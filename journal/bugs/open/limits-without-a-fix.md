@@ -1,6 +1,17 @@
 # Limits that have no fix
 
-These are arguments from the design.
+Each open loss, wrong answer or leak is in this table. The other files of this directory concern availability. Most proofs give two executions in which the replicas have the same inputs, but must act differently.
+
+| Limit | The replicas cannot tell apart | What is bounded or refused |
+| --- | --- | --- |
+| [Erased content returns](duplicated-upload-after-erasure.md) | A put with and without a copy in the network | It is deleted by 30 minutes after the completion |
+| [Jobs run in a jump of both clocks](brief-clock-jump-runs-jobs.md) | A jump and a correction, until the jump ends | One wrong clock runs no job early |
+| [An id applies again](id-applies-again-after-a-day.md) | A forgotten id and a new one | 24 hours. An id with its timestamp never applies twice |
+| [A deleted last segment](deleted-segment.md) | A deleted object and one that was never put | Each deletion before a stored batch is reported |
+| [A voided invoice is charged](void-of-unanswered-invoice.md) | A lost attempt and a delayed one | The `void` is refused without a confirmation |
+| [MinIO undoes a put](timed-out-put-rolls-back-minio.md), or a bucket is rolled back | An undone put and one that was never sent | Off loopback, that MinIO is refused. On loopback it is not, which is a choice |
+| [A webhook job's run repeats under another id after a restore](../fixed/ledger/undone-schedule-loses-periods.md) | An edit of the source before and after that run | An invoice job's run fails instead |
+| A peer key outlives its credentials, below | Valid and revoked credentials | Until the rotation |
 
 **A store that breaks its contract, or objects that are changed from outside.** The bucket is the only durable state, and its conditional put the only arbiter. After a consistent rollback and a restart,
 the replicas read exactly what they would have read had the later writes never happened, so no protocol can tell the two apart. A store that accepts two puts for one ETag, or serves a stale root,

@@ -32,4 +32,8 @@ Behind nginx with the settings of docs/stores.md, the script undid none of 5,304
 
 Off loopback, writers now [refuse a MinIO without a proxy](../../decisions/store/store-contract.md) unless that is allowed.
 
+**No read can detect it.** The late put can land after any read-back, and then leaves the bucket of a fleet that was killed before the later puts. Only a protocol that never relies on a conditional put is immune:
+each writer would put objects under names of its own, and then list those of the others. That is a second round trip for every commit, on every store, so the store is refused instead.
+On loopback it is still accepted by default, because the demo and local development use it there. That case is a choice, and no proof covers it.
+
 **Tests.** `S3ResponseTest.keepsConnectionOfSentPutOpenUntilItsLateResponse`. `StorageScenarioTest.keepsWritesIfStoreCommitsPutOfDeadHolderOverLaterOne` is an expected failure.

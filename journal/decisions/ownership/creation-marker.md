@@ -43,6 +43,9 @@ I had expected the marker to cost only latency. It doubles the requests of a new
 A bucket at level 2 has no markers, and its export, store reads, import and takeovers are documented to detect a deleted head that a log lists. So `ListingSearch` and the log pass of `MissingHeadSearch` stay,
 and run only until every key has a marker. The import's own search is deleted. On such a bucket it now uses `ListingSearch`, with one LIST for each new key in place of one for each batch.
 
+No released version stores markers, and none can be required while a 0.2.0 replica may still create keys: by default, for a day after the upgrade. Without the two searches, a deleted head in such a bucket would again be
+a new key, an export that omits it with exit code 0, or an import over its writes, all of which 0.2.0 reports (`DeletedHeadImportTest.keepsWritesThatALogHas` at level 2). They can go when level 2 is no longer supported.
+
 ## Import
 
 10,000 small organizations into an empty bucket with the latency `s3-standard`, alternately, while a build shared the cores: 10.2, 9.5 and 11.5 s before; 11.4, 12.0 and 13.1 s with markers.

@@ -34,6 +34,8 @@ No timestamp counts any more (`ProvisionalClockTest.keepsIdIfEarlierReleaseAccep
 
 The provisional time itself was to be deleted with the support of 0ae465f, and stays. A restore and a deletion of the object create it too, so refusing old replicas does not remove the case.
 Without it, ids either expire in such a jump, or the reuse of an expired id gets the old answer and is not applied. `unavailable` is right in both.
+Released data needs it in two ways. A bucket of 0.1.0 or 0ae465f, and every restore, has live ids but no `clock`, so its first time has no earlier reading to check it against.
+And 0.2.0 stores `provisional` in each `clock` that is under 35 days old, and obeys it in a rolling upgrade; a replica that ignored the flag would drop ids by a time that was never confirmed.
 
 **Tests.** `ProvisionalClockTest`, `ClusterClockTest.keepsIdIfClockObjectIsCreatedDuringStep`. Three cases of `ClusterClockTest` and `Scenario.skipTime` relied on a new object counting at once, and now use a confirmed one.
 Another developer, a model, reviewed that. Four more cases of `ClusterClockTest` and one of `ClockStepScenarioTest` had come to run only with a provisional time, which hides the rule for steps. They now confirm it first.
