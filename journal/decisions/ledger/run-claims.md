@@ -47,12 +47,12 @@ The test now counts the seeds in which 0.2.0 and level 3 issue the same invoices
 | Claims that are stored at level 3 get their former positions even if their period has a run; positions before the invoice are uncertain | 4,000 | 1, 0, 5 |
 | The current and one-time schedules count as the invoice's possible origin | 6,000 | 0, 1, 1 |
 | Positions from `schedule_history`; at level 3, an invoice that names a former time gets its former positions | 12,000 | 0, 1, 2 |
-| Positions from `run_moves`, and from the later schedules of the history | 12,000 | pending |
+| Positions from `run_moves`, and from the later schedules of the history | 12,000 | 0, 0, 0 |
 
 Most additional runs had one cause: the search of former schedules was skipped, for speed, also when its result was stored. My first guess, that they were ambiguous, was wrong.
 Deriving positions for past periods too made the job's own last invoice an uncertain claim, which both property tests found.
 
-The price is a failed run in 5% to 14% of these seeds, in which every fourth edit changes the number of runs a day. With edits that keep that number, none of 3,000 seeds had one.
+The price is a failed run in 6%, 13% and 5% of these seeds, in which every fourth edit changes the number of runs a day. With edits that keep that number, none of 3,000 seeds had one.
 Many of those runs were double charges in 0.2.0, such as after `10 UTC; invoice; 10,15 UTC; 8 UTC`. Where two runs of a day fit an invoice, 0.2.0 and the derivation can still choose different ones, with the same number of invoices.
 
 **Test.** `RunClaimPropertyTest` (300 seeds of 40 steps at each of three upgrade times), `RunClaimTest`, `JobUndoTest`

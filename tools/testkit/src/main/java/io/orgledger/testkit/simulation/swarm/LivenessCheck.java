@@ -226,16 +226,16 @@ final class LivenessCheck {
     if (cluster.getSettings().engine().state().equals(StateSettings.DEFAULT)) {
       return;
     }
-    int previousCount = Integer.MAX_VALUE;
-    while (!areMergesFinished() && countIdRuns() < previousCount) {
-      previousCount = countIdRuns();
-      world.runUntil(this::areMergesFinished, MERGE_PROGRESS_TIMEOUT);
+    int minCount = countIdRuns();
+    long progressNanos = world.getNanos();
+    while ((findLeakedReservation() != null || findLeakedSlot() != null)
+        && world.getNanos() - progressNanos < MERGE_PROGRESS_TIMEOUT.toNanos()) {
+      world.runFor(POLL_INTERVAL);
+      if (countIdRuns() < minCount) {
+        minCount = countIdRuns();
+        progressNanos = world.getNanos();
+      }
     }
-  }
-
-  private boolean areMergesFinished() {
-    return cluster.getLiveReplicas().stream()
-        .allMatch(replica -> replica.getMetric("id_merges_running") == 0);
   }
 
   private int countIdRuns() {
