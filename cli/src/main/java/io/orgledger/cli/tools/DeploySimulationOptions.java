@@ -7,6 +7,7 @@ import io.orgledger.testkit.simulation.deploy.FleetSettings;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import io.orgledger.testkit.simulation.deploy.PhaseReport;
+import io.orgledger.testkit.simulation.deploy.Traffic;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,6 +77,26 @@ final class DeploySimulationOptions {
   int writesPerReplicaSecond = FleetSettings.REFERENCE_WRITES_PER_REPLICA_SECOND;
 
   @Option(
+      names = "--entry",
+      paramLabel = "ENTRY",
+      description =
+          "client: the Java client. http: one request per write to any replica. http_to_holder: the same to the key's holder. Default: client.")
+  Traffic.Entry entry = Traffic.DEFAULT.entry();
+
+  @Option(
+      names = "--distribution",
+      paramLabel = "KEYS",
+      description = "The keys of the writes: uniform, zipf or one. Default: uniform.")
+  Traffic.Keys keys = Traffic.DEFAULT.keys();
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      converter = Flags.SecondsConverter.class,
+      description = "Load before the steady phase, in which weights and relays adapt. Default: 0s.")
+  Duration warmUpPeriod = Duration.ZERO;
+
+  @Option(
       names = "--view-delay",
       paramLabel = "TIME",
       converter = Flags.SecondsConverter.class,
@@ -120,6 +141,10 @@ final class DeploySimulationOptions {
     FleetSimulation simulation =
         new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));
     simulation.getStore().setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE);
+    simulation.setTraffic(new Traffic(entry, keys));
+    if (!warmUpPeriod.isZero()) {
+      simulation.runSteadyLoad(warmUpPeriod);
+    }
     runPhase(spec, "steady load", () -> simulation.runSteadyLoad(STEADY_PERIOD));
     if (restarts > 0) {
       runPhase(spec, "deploy", () -> simulation.runDeploy(style, restarts, restartInterval));

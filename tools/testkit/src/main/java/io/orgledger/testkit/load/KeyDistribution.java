@@ -21,11 +21,11 @@ public enum KeyDistribution {
   private static final long HOT_SET_PERIOD_NANOS = 5 * EpochClock.NANOS_PER_SECOND;
 
   /** Draws key indexes. Thread safe. */
-  interface Sampler {
+  public interface Sampler {
     int drawKeyIndex(RandomGenerator random, long epochNanos);
   }
 
-  Sampler createSampler(int keyCount, long seed) {
+  public Sampler createSampler(int keyCount, long seed) {
     long firstKeyIndex = new SplittableRandom(seed).nextInt(keyCount);
     Sampler rankSampler = createRankSampler(keyCount);
     return (random, epochNanos) ->

@@ -245,6 +245,17 @@ public final class SimulatedProcess implements Scheduler {
     return new Timer(delayNanos, /* urgent= */ true, task);
   }
 
+  /** Runs {@code task} once the process has read one packet from outside the simulated network. */
+  public void receivePacket(Runnable task) {
+    receiveInput(getCosts().packetNanos(), /* urgent= */ false, task);
+  }
+
+  /** Sends one packet out of the simulated network, and runs {@code onSent} outside the process. */
+  public void sendPacket(Runnable onSent) {
+    chargeCpu(getCosts().packetNanos());
+    world.schedule(getLeadNanos(), onSent);
+  }
+
   /** Runs {@code task} once the process has spent {@code costNanos} on reading an input. */
   void receiveInput(long costNanos, boolean urgent, Runnable task) {
     if (cpu != null && isAlive()) {

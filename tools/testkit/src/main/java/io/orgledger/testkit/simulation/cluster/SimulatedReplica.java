@@ -10,6 +10,7 @@ import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.ClientSession;
 import io.orgledger.internal.time.TimeSource;
@@ -209,6 +210,18 @@ public final class SimulatedReplica {
           calls.add(call);
           process.chargeCpu(process.getCosts().requestNanos());
           engine.submit(request, timeout.toNanos(), call::complete);
+        });
+  }
+
+  /** Submits {@code request} at the cost of one HTTP exchange. A crash drops the callback. */
+  public void submitOverHttp(Request request, long timeoutNanos, Consumer<Response> callback) {
+    process.receivePacket(
+        () -> {
+          process.chargeCpu(process.getCosts().requestNanos());
+          engine.submit(
+              request,
+              timeoutNanos,
+              response -> process.sendPacket(() -> callback.accept(response)));
         });
   }
 

@@ -183,6 +183,16 @@ public final class FleetSimulation {
     return fleet.sumMetric(prefix);
   }
 
+  /** Changes the later writes; with Zipf keys, each call selects other keys as the busiest. */
+  public void setTraffic(Traffic traffic) {
+    load.setTraffic(traffic);
+  }
+
+  /** Returns the replicas whose processes run or are paused, oldest first. */
+  public List<SimulatedReplica> getLiveReplicas() {
+    return fleet.getLiveReplicas();
+  }
+
   public void setWritesPerReplicaSecond(int writesPerReplicaSecond) {
     load.setWritesPerReplicaSecond(writesPerReplicaSecond);
   }

@@ -9,6 +9,7 @@ import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.load.KeyDistribution;
 import io.orgledger.testkit.simulation.ClientPorts;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -26,8 +27,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Open-loop writes to uniformly random keys, through Java clients that have CPU to spare. */
+/** Open-loop writes from callers that have CPU to spare. */
 final class Load {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
   private static final long TICK_NANOS = MILLISECONDS.toNanos(1);
@@ -50,6 +52,9 @@ final class Load {
   private long pendingCount;
   private int writesPerReplicaSecond;
   private boolean stopped;
+  private Traffic traffic = Traffic.DEFAULT;
+  private @Nullable HttpCallers httpCallers;
+  private KeyDistribution.@Nullable Sampler zipfSampler;
 
   Load(SimulatedWorld world, FleetSettings settings, Fleet fleet, RandomGenerator random) {
     this.world = world;
@@ -92,6 +97,17 @@ final class Load {
     }
     nextWriteNanos = world.getNanos();
     runTick();
+  }
+
+  void setTraffic(Traffic newTraffic) {
+    traffic = newTraffic;
+    if (traffic.entry() != Traffic.Entry.CLIENT && httpCallers == null) {
+      httpCallers = new HttpCallers(world, fleet, random);
+    }
+    if (traffic.keys() == Traffic.Keys.ZIPF) {
+      int rankCount = settings.replicaCount() * FleetSettings.REFERENCE_KEYS_PER_REPLICA;
+      zipfSampler = KeyDistribution.ZIPF.createSampler(rankCount, random.nextLong());
+    }
   }
 
   void setWritesPerReplicaSecond(int writesPerReplicaSecond) {
@@ -159,16 +175,34 @@ final class Load {
     double meanGapNanos = 1e9 / writesPerReplicaSecond / settings.replicaCount();
     while (nextWriteNanos <= world.getNanos()) {
       nextWriteNanos += Math.round(meanGapNanos * random.nextExponential());
-      Increment increment =
-          counters.startIncrement(random.nextInt(settings.getKeyCount()), world.getWallMillis());
-      SimulatedClient client = clients.get(random.nextInt(clients.size()));
-      Consumer<Response> recorder = startWrite(increment);
-      // In the client's turn, the encoding runs in parallel with other work.
-      client
-          .getProcess()
-          .execute(() -> client.submitRequest(increment.encodeRequest(), WRITE_TIMEOUT, recorder));
+      Increment increment = counters.startIncrement(drawKeyIndex(), world.getWallMillis());
+      submitIncrement(increment);
     }
     world.schedule(TICK_NANOS, this::runTick);
+  }
+
+  private int drawKeyIndex() {
+    return switch (traffic.keys()) {
+      case UNIFORM -> random.nextInt(settings.getKeyCount());
+      case ZIPF -> requireNonNull(zipfSampler).drawKeyIndex(random, 0) % settings.getKeyCount();
+      case ONE -> 0;
+    };
+  }
+
+  private void submitIncrement(Increment increment) {
+    Consumer<Response> recorder = startWrite(increment);
+    if (traffic.entry() != Traffic.Entry.CLIENT) {
+      SimulatedReplica replica =
+          traffic.entry() == Traffic.Entry.HTTP ? null : fleet.getHolder(increment.keyIndex());
+      requireNonNull(httpCallers)
+          .submitRequest(replica, increment.encodeRequest(), WRITE_TIMEOUT, recorder);
+      return;
+    }
+    SimulatedClient client = clients.get(random.nextInt(clients.size()));
+    // In the client's turn, the encoding runs in parallel with other work.
+    client
+        .getProcess()
+        .execute(() -> client.submitRequest(increment.encodeRequest(), WRITE_TIMEOUT, recorder));
   }
 
   /** Returns the recorder of the write's response. */
