@@ -104,6 +104,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [key-unloading](decisions/ownership/key-unloading.md) | A state is unloaded without a checkpoint | Current |
 | [mass-failure](decisions/ownership/mass-failure.md) | The loss of a third of the fleet, with commit streams | Current |
 | [rendezvous-hashing](decisions/ownership/rendezvous-hashing.md) | Rendezvous hashing for each key | Current |
+| [hot-keys](decisions/ownership/hot-keys.md) | Relays and pacing for the forwards of a hot key | Current |
 | [weights](decisions/ownership/weights.md) | Weighted placement, and a slow replica that lowers its own weight | Current |
 | [takeover-prefetch](decisions/ownership/takeover-prefetch.md) | Takeovers prefetch during the seal wait | Current |
 | [transfer-scheduler](decisions/ownership/transfer-scheduler.md) | Member states, and one scheduler for all moves | Current |

@@ -51,6 +51,7 @@ class ArchitectureTest {
           "head",
           "peer",
           "health",
+          "balance",
           "membership",
           "upgrade",
           "fsck",

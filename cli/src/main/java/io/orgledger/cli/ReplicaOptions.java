@@ -135,6 +135,12 @@ final class ReplicaOptions {
   @Nullable Double weight;
 
   @Option(
+      names = "--fixed-weight",
+      description =
+          "Keep all keys even while this replica is much slower or busier than its peers.")
+  boolean weightFixed;
+
+  @Option(
       names = "--stall-tolerance-ms",
       paramLabel = "MS",
       description =
@@ -174,6 +180,7 @@ final class ReplicaOptions {
             .setListenAddress(listenAddress)
             .setSingleHost(singleHost)
             .setZone(zone)
+            .setWeightFixed(weightFixed)
             .setFeatureLevelHeld(featureLevelHeld)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
     if (featureLevelRiseDelaySeconds != null) {

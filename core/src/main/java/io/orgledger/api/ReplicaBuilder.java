@@ -13,6 +13,7 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.peer.WeightSettings;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
@@ -56,6 +57,7 @@ public final class ReplicaBuilder {
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
+  private boolean weightFixed;
   private double weight = Advertisement.DEFAULT_WEIGHT;
   private Duration stallTolerance =
       Duration.ofNanos(MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS);
@@ -332,6 +334,17 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Keeps the weight from falling while this replica is much slower or busier than its peers, so
+   * that no key leaves it. Off by default, because a slow replica then delays its keys for as long
+   * as it runs; turn it on where a move of a key is costly for the application, or a test depends
+   * on placement (journal/decisions/ownership/weights.md).
+   */
+  public ReplicaBuilder setWeightFixed(boolean fixed) {
+    weightFixed = fixed;
+    return this;
+  }
+
+  /**
    * Sets the longest stall of a peer that this replica never takes for a failure, from 600 ms to
    * the default of 1 second. Give all replicas the same value. A lower one shortens the failover
    * after a pause, a partition or a power loss by the difference, but a longer stall then moves all
@@ -414,7 +427,7 @@ public final class ReplicaBuilder {
         commandTimeout,
         standbyDuration,
         stallTolerance,
-        weight,
+        new WeightSettings(weight, !weightFixed),
         maxViewDelay,
         maxClockSkew,
         featureLevelHeld,

@@ -1,6 +1,7 @@
 package io.orgledger.internal.base;
 
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -33,6 +34,14 @@ public interface Scheduler {
   /** Returns the busy fraction of the CPU since the previous call; 0 if it is not measured. */
   default double sampleCpuLoad() {
     return 0;
+  }
+
+  /**
+   * Returns a function that gives this process's busy fraction of the CPU since its previous call,
+   * without the other work of the machine; 0 if it is not measured.
+   */
+  default DoubleSupplier createProcessLoadSampler() {
+    return () -> 0;
   }
 
   /** Returns the total time in which the process was kept from running; 0 if it is not measured. */

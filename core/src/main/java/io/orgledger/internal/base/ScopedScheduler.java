@@ -1,5 +1,6 @@
 package io.orgledger.internal.base;
 
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /** A scheduler whose tasks do not run once a {@link Lifetime} has been closed. */
@@ -35,6 +36,11 @@ public final class ScopedScheduler implements Scheduler {
   @Override
   public RandomGenerator getRandom() {
     return delegate.getRandom();
+  }
+
+  @Override
+  public DoubleSupplier createProcessLoadSampler() {
+    return delegate.createProcessLoadSampler();
   }
 
   @Override

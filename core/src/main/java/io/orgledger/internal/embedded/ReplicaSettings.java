@@ -5,6 +5,7 @@ import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OwnershipListener;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
+import io.orgledger.internal.peer.WeightSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -23,7 +24,7 @@ public record ReplicaSettings(
     Duration commandTimeout,
     Duration standbyDuration,
     Duration stallTolerance,
-    double weight,
+    WeightSettings weight,
     Duration maxViewDelay,
     Duration maxClockSkew,
     boolean holdsFeatureLevel,

@@ -110,7 +110,7 @@ final class LogEngine {
     this.memory = memory;
     this.listener = listener;
     BooleanSupplier isRunning = () -> !stopped;
-    router = new Router(scheduler, membership, memory, metrics);
+    router = new Router(scheduler, membership, store::getFeatureLevel, memory, metrics);
     stateStore =
         new PagedStateStore(
             scheduler,

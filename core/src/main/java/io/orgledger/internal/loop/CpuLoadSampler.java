@@ -19,6 +19,14 @@ final class CpuLoadSampler {
    * the kernel's handling of packets.
    */
   double sampleLoad() {
+    double ownLoad = sampleProcessLoad();
+    double machineLoad = system.getCpuLoad();
+    // Math.max would pass on a NaN, which would stop all paced moves.
+    return machineLoad > ownLoad ? machineLoad : ownLoad;
+  }
+
+  /** Like {@link #sampleLoad}, without the machine. */
+  double sampleProcessLoad() {
     long previousNanos = sampleNanos;
     long previousThreadNanos = threadCpuNanos;
     long previousProcessNanos = processCpuNanos;
@@ -29,9 +37,6 @@ final class CpuLoadSampler {
         Math.max(
             threadCpuNanos - previousThreadNanos,
             (processCpuNanos - previousProcessNanos) / system.getAvailableProcessors());
-    double ownLoad = (double) busyNanos / (sampleNanos - previousNanos + 1);
-    double machineLoad = system.getCpuLoad();
-    // Math.max would pass on a NaN, which would stop all paced moves.
-    return machineLoad > ownLoad ? machineLoad : ownLoad;
+    return (double) busyNanos / (sampleNanos - previousNanos + 1);
   }
 }

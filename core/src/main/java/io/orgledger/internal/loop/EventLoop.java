@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       runScheduled = true;
     }
     submitToThread(runQueuedTasks);
+  }
+
+  @Override
+  public DoubleSupplier createProcessLoadSampler() {
+    return new CpuLoadSampler()::sampleProcessLoad;
   }
 
   @Override

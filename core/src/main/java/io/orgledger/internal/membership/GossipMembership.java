@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.balance.Advertiser;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Problem;
@@ -75,11 +76,21 @@ public final class GossipMembership implements MembershipLifecycle {
     table = new MemberTable();
     StoreClient storeClient = new StoreClient(store, processScheduler, lifetime::isActive);
     publisher = new ViewPublisher(scheduler, localMember, table, settings, this::notifyViewChange);
-    advertiser = new Advertiser(store, localMember, table, settings.weight());
     overlay = new Overlay(localMember, table);
     links =
         new PeerLinks(
             clock, localMember, table, metrics, network, this::notifyMessageLoss, this::onRefused);
+    advertiser =
+        new Advertiser(
+            scheduler,
+            store,
+            settings,
+            localMember,
+            table,
+            overlay,
+            links,
+            metrics,
+            this::onStarved);
     gossip = new Gossip(scheduler, clock, localMember, table, metrics, overlay, links);
     sealer = new LogSealer(storeClient, table, settings, metrics, this::getHost, this::onLogSealed);
     directory = new MemberDirectory(scheduler, storeClient, table, settings, sealer, this::fail);
@@ -121,6 +132,7 @@ public final class GossipMembership implements MembershipLifecycle {
             stalls,
             health,
             sealer,
+            advertiser,
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     cutOffDetector =
         new CutOffDetector(
@@ -175,7 +187,13 @@ public final class GossipMembership implements MembershipLifecycle {
 
   @Override
   public @Nullable String findFault() {
-    return lifecycle.findFault();
+    String fault = lifecycle.findFault();
+    return fault != null ? fault : advertiser.findWithdrawalReason();
+  }
+
+  @Override
+  public void countHeldRequest(long keyHash) {
+    advertiser.getRequestCounter().countRequest(keyHash);
   }
 
   @Override
@@ -286,12 +304,16 @@ public final class GossipMembership implements MembershipLifecycle {
       health.onTick();
     }
     lifecycle.runTick();
-    advertiser.publishIfChanged();
+    advertiser.onTick();
     if (lifecycle.hasOpenedLog()) {
       cutOffDetector.pingPeers(lifecycle.getPhase());
     }
     links.onTick();
     cutOffDetector.updateCutOff(lifecycle.getPhase());
+  }
+
+  private void onStarved(String cause) {
+    lifecycle.abandonLogThroughPeer(cause);
   }
 
   private void fail(String reason) {

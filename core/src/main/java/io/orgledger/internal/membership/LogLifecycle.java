@@ -144,6 +144,14 @@ final class LogLifecycle {
     }
   }
 
+  /** Like {@link #abandonLog}, for a replica whose own requests would wait behind its backlog. */
+  void abandonLogThroughPeer(String cause) {
+    if (phase instanceof Serving) {
+      abandonLog(cause);
+      sealRequester.requestSealNow();
+    }
+  }
+
   void finishDrain() {
     if (draining && localMember.getMember().isLive()) {
       publisher.recordState(localMember.getMember().logId(), Member.State.LEAVING);

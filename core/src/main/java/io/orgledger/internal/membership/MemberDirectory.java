@@ -95,7 +95,9 @@ final class MemberDirectory {
         new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY)
             .withStartMillis(isLevel3 ? scheduler.getWallMillis() : 0)
             .withAdvertisement(
-                isLevel3 ? Advertisement.of(settings.weight()) : Advertisement.DEFAULT);
+                isLevel3
+                    ? Advertisement.of(settings.weight().configured())
+                    : Advertisement.DEFAULT);
     storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
         ObjectFormat.GENERATION.encode(createRecord(member)),

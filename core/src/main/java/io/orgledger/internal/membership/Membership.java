@@ -42,6 +42,9 @@ public interface Membership {
   /** Reports a retired root whose runs are deleted; this deletes its member object. */
   void reportRetired(long logId);
 
+  /** Counts a request for a key that this replica holds, for its advertised load. */
+  void countHeldRequest(long keyHash);
+
   /** Marks this replica as JOINED if it is JOINING, once its keys have arrived. */
   void finishJoin();
 }

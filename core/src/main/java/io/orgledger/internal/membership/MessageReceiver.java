@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.balance.Advertiser;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.health.HealthCheck;
 import io.orgledger.internal.health.StallPredictor;
@@ -12,6 +13,7 @@ import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
+import io.orgledger.internal.proto.LoadReport;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PeerMessage;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class MessageReceiver implements Network.Listener {
   private final StallPredictor stalls;
   private final HealthCheck health;
   private final LogSealer sealer;
+  private final Advertiser advertiser;
   private final Consumer<PeerMessage> onOwnershipMessage;
   private final DuplicateFilter duplicateFilter = new DuplicateFilter();
   private final Set<Long> ownLogIds = new LinkedHashSet<>();
@@ -52,6 +55,7 @@ final class MessageReceiver implements Network.Listener {
       StallPredictor stalls,
       HealthCheck health,
       LogSealer sealer,
+      Advertiser advertiser,
       Consumer<PeerMessage> onOwnershipMessage) {
     this.lifetime = lifetime;
     this.table = table;
@@ -61,6 +65,7 @@ final class MessageReceiver implements Network.Listener {
     this.stalls = stalls;
     this.health = health;
     this.sealer = sealer;
+    this.advertiser = advertiser;
     this.onOwnershipMessage = onOwnershipMessage;
   }
 
@@ -146,7 +151,8 @@ final class MessageReceiver implements Network.Listener {
   }
 
   private Ack.Builder buildAck(long targetLogId) {
-    return Ack.newBuilder()
+    LoadReport load = advertiser.findLoad();
+    return (load == null ? Ack.newBuilder() : Ack.newBuilder().setLoad(load))
         .setWrongProcess(
             !isOwnLog(targetLogId) || (isOpeningOverdue && targetLogId == openingLogId))
         .setStoreLost(health.expectsFault())

@@ -36,10 +36,19 @@ final class SealRequester {
             ? health.getReference()
             : peers.get((int) (elapsedTicks / SEAL_REQUEST_INTERVAL_TICKS % peers.size()));
     if (peer != null) {
-      links.send(
-          links.getLink(peer),
-          PeerMessage.newBuilder()
-              .setSealRequest(SealRequest.newBuilder().setLogId(localMember.getMember().logId())));
+      requestSeal(peer);
     }
+  }
+
+  /** Asks the nearest neighbor, without waiting for a tick. */
+  void requestSealNow() {
+    overlay.getPeers().stream().findFirst().ifPresent(this::requestSeal);
+  }
+
+  private void requestSeal(Member peer) {
+    links.send(
+        links.getLink(peer),
+        PeerMessage.newBuilder()
+            .setSealRequest(SealRequest.newBuilder().setLogId(localMember.getMember().logId())));
   }
 }

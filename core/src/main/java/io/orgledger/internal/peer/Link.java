@@ -2,6 +2,7 @@ package io.orgledger.internal.peer;
 
 import static io.orgledger.internal.peer.TickClock.NEVER;
 
+import io.orgledger.internal.proto.LoadReport;
 import org.jspecify.annotations.Nullable;
 
 /** The route to one log, and what pings have shown about it. {@link PeerLinks} updates it. */
@@ -53,6 +54,7 @@ public final class Link {
 
   public boolean storeLost;
   public boolean hasPreciseClock;
+  public @Nullable LoadReport load;
   public long sealWaitExtensionTicks;
 
   Link(long logId, String address, long firstSequence) {

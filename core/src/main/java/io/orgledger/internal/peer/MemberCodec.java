@@ -3,8 +3,10 @@ package io.orgledger.internal.peer;
 import static io.orgledger.internal.store.ObjectNames.formatLogId;
 
 import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.HotKey;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AdvertisementRecord;
+import io.orgledger.internal.proto.HotKeyRecord;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
@@ -36,6 +38,15 @@ public final class MemberCodec {
         .setConfiguredWeight(advertisement.configuredWeight())
         .setWeight(advertisement.weight())
         .addAllPinnedKeyHashes(advertisement.pinnedKeyHashes())
+        .addAllHotKeys(
+            advertisement.hotKeys().stream()
+                .map(
+                    key ->
+                        HotKeyRecord.newBuilder()
+                            .setKeyHash(key.keyHash())
+                            .setRelayCount(key.relayCount())
+                            .build())
+                .toList())
         .build();
   }
 
@@ -59,7 +70,10 @@ public final class MemberCodec {
             record.getRevision(),
             record.getConfiguredWeight(),
             record.getWeight(),
-            List.copyOf(record.getPinnedKeyHashesList()));
+            List.copyOf(record.getPinnedKeyHashesList()),
+            record.getHotKeysList().stream()
+                .map(key -> new HotKey(key.getKeyHash(), key.getRelayCount()))
+                .toList());
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */

@@ -3,7 +3,6 @@ package io.orgledger.internal.peer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.placement.Advertisement;
 import java.util.List;
 
 /**
@@ -18,7 +17,6 @@ import java.util.List;
  * @param maxViewDelayNanos upper bound of a random delay of second-hand facts, for tests and
  *     benchmarks of differing views; 0 for none
  * @param holdsFeatureLevel whether the replica keeps the feature level from rising
- * @param weight the replica's share of the keys is proportional to this, from feature level 3 on
  */
 public record MembershipSettings(
     String name,
@@ -30,7 +28,7 @@ public record MembershipSettings(
     long standbyNanos,
     long maxViewDelayNanos,
     boolean holdsFeatureLevel,
-    double weight) {
+    WeightSettings weight) {
   public static final long DEFAULT_STANDBY_NANOS = SECONDS.toNanos(4);
 
   /** Also the maximum, since other timeouts of a failover are chosen to exceed it. */
@@ -73,7 +71,7 @@ public record MembershipSettings(
         DEFAULT_STANDBY_NANOS,
         0,
         false,
-        Advertisement.DEFAULT_WEIGHT);
+        WeightSettings.DEFAULT);
   }
 
   public MembershipSettings withDelays(long standbyNanos, long viewDelayNanos) {
@@ -120,7 +118,7 @@ public record MembershipSettings(
         weight);
   }
 
-  public MembershipSettings withWeight(double newWeight) {
+  public MembershipSettings withWeight(WeightSettings newWeight) {
     return new MembershipSettings(
         name,
         address,

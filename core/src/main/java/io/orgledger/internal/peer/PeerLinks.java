@@ -318,6 +318,7 @@ public final class PeerLinks {
       reportLoss(link);
     }
     link.storeLost = ack.getStoreLost();
+    link.load = ack.hasLoad() ? ack.getLoad() : null;
     link.hasPreciseClock = ack.getPreciseClock();
     link.sealWaitExtensionTicks =
         clock.toTicks(MILLISECONDS.toNanos(ack.getSealWaitExtensionMillis()));

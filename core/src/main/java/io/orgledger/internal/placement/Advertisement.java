@@ -12,7 +12,11 @@ import java.util.List;
  * @param pinnedKeyHashes keys that stay on the member whatever its weight
  */
 public record Advertisement(
-    int revision, double configuredWeight, double weight, List<Long> pinnedKeyHashes) {
+    int revision,
+    double configuredWeight,
+    double weight,
+    List<Long> pinnedKeyHashes,
+    List<HotKey> hotKeys) {
   public static final double DEFAULT_WEIGHT = 1;
   public static final double MIN_WEIGHT = 0.001;
   public static final double MAX_WEIGHT = 1000;
@@ -21,7 +25,8 @@ public record Advertisement(
 
   /** Returns the first advertisement of a log. */
   public static Advertisement of(double weight) {
-    return new Advertisement(weight == DEFAULT_WEIGHT ? 0 : 1, weight, weight, List.of());
+    return new Advertisement(
+        weight == DEFAULT_WEIGHT ? 0 : 1, weight, weight, List.of(), List.of());
   }
 
   /** Returns whether the member has lowered its own weight. */
@@ -30,7 +35,7 @@ public record Advertisement(
   }
 
   public Advertisement withRevision(int newRevision) {
-    return new Advertisement(newRevision, configuredWeight, weight, pinnedKeyHashes);
+    return new Advertisement(newRevision, configuredWeight, weight, pinnedKeyHashes, hotKeys);
   }
 
   /** Returns whether a member scores equally for every key with this and with {@code other}. */

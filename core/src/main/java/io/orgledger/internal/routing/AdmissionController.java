@@ -30,6 +30,10 @@ public final class AdmissionController {
   private final QueueLimit stalledCalls;
   private final QueueLimit allPeers;
   private final Map<Long, QueueLimit> peersByLogId = new HashMap<>();
+
+  /** The heavy calls in {@link BulkLanes}, which the others overtake. */
+  private final Map<Long, QueueLimit> lanesByLogId = new HashMap<>();
+
   private boolean isMemoryFull;
   private int changeCount;
   private long lastNewForwardNanos;
@@ -86,14 +90,17 @@ public final class AdmissionController {
     isMemoryFull = true;
   }
 
-  boolean tryQueueForPeer(Call call, long logId) {
-    QueueLimit peer = peersByLogId.get(logId);
+  /** A relayed call {@code isAdmitted} by its first replica, so a relay refuses nothing more. */
+  boolean tryQueueForPeer(Call call, long logId, boolean usesLane, boolean isAdmitted) {
+    Map<Long, QueueLimit> queuesByLogId = usesLane && call.heavy ? lanesByLogId : peersByLogId;
+    QueueLimit peer = queuesByLogId.get(logId);
     if (peer == null) {
       peer = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
-      peersByLogId.put(logId, peer);
+      queuesByLogId.put(logId, peer);
     }
     boolean isExempt =
-        call.isResend()
+        isAdmitted
+            || call.isResend()
             || (!call.heavy
                 && !peer.admitsRequest(/* isHeavy= */ false, scheduler.getEventNanos())
                 && peer.admitsUntilBacklogIsConfirmed());
@@ -127,7 +134,7 @@ public final class AdmissionController {
   /** Records the answer to a forward, which spent {@code serviceNanos} at the peer. */
   void recordAnswer(Call call, long serviceNanos, long nowNanos) {
     if (call.queue != null) {
-      long delayNanos = Math.max(0, nowNanos - call.sentNanos - serviceNanos);
+      long delayNanos = Math.max(0, nowNanos - call.routedNanos - serviceNanos);
       call.queue.advanceSequence(call.queueSequence);
       call.queue.recordDepartures(1, delayNanos, serviceNanos, nowNanos);
       allPeers.recordDepartures(1, delayNanos, serviceNanos, nowNanos);
@@ -157,6 +164,7 @@ public final class AdmissionController {
 
   void onViewChanged(View view) {
     peersByLogId.keySet().removeIf(logId -> !view.isLive(logId));
+    lanesByLogId.keySet().removeIf(logId -> !view.isLive(logId));
   }
 
   /** A peer counts with at most twice its capacity, so the slow ones must be the majority. */

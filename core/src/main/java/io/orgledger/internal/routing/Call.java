@@ -18,12 +18,24 @@ public final class Call {
     ARRIVED,
     /** In the {@link LocalKeys}: for a takeover, a page or a commit. */
     LOCAL,
+    /** In the {@link BulkLanes}, until its forward may be sent. */
+    QUEUED,
     FORWARDED,
     /** In the router, until its next attempt. */
     DELAYED,
     /** Answered by its timeout, but still in a queue of the owner, so it keeps its capacity. */
     EXPIRED,
     ANSWERED
+  }
+
+  /** Why an attempt goes to its target. */
+  enum Hop {
+    /** The view places the key there, or did. */
+    ROUTE,
+    /** The key's head names the target. */
+    HOLDER,
+    /** The target combines the forwards of a hot key. */
+    RELAY
   }
 
   public final Request request;
@@ -52,8 +64,16 @@ public final class Call {
   long targetLogId;
   long sentNanos;
 
+  /** When the latest attempt was routed, which precedes {@link #sentNanos} if it was queued. */
+  long routedNanos;
+
+  Hop hop = Hop.ROUTE;
+
   /** Its key's successor has been told to prefetch the key. */
   boolean hinted;
+
+  /** A held key has accepted the call before. */
+  boolean wasHeld;
 
   // The memory that the call holds in PendingCalls.
   int smallItemBytes;
@@ -110,6 +130,11 @@ public final class Call {
   /** Returns whether this replica has forwarded the call before. */
   public boolean wasForwarded() {
     return attempt > 0;
+  }
+
+  /** Returns whether the latest attempt is sent to {@link #targetLogId}, or waits to be. */
+  boolean hasTarget() {
+    return location == Location.FORWARDED || location == Location.QUEUED;
   }
 
   /** Returns whether this replica or its sender has forwarded the call before. */

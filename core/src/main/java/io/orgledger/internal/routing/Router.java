@@ -18,10 +18,13 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.routing.Call.Hop;
 import io.orgledger.internal.routing.Call.Location;
+import io.orgledger.internal.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,9 @@ public final class Router {
   private final ForwardTable forwardedCalls = new ForwardTable();
   private final CallResponder responder;
   private final CallSweeper sweeper;
+  private final RelayTable relays;
+  private final BulkLanes lanes;
+  private final Supplier<FeatureLevel> featureLevel;
   private final ExplainTimeoutHandler explainTimeouts;
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter forwardNanos;
@@ -63,7 +69,13 @@ public final class Router {
   private boolean hasAdmittedCall;
   private long lastAdmissionNanos;
 
-  public Router(Scheduler scheduler, Membership membership, MemoryBudget memory, Metrics metrics) {
+  public Router(
+      Scheduler scheduler,
+      Membership membership,
+      Supplier<FeatureLevel> featureLevel,
+      MemoryBudget memory,
+      Metrics metrics) {
+    this.featureLevel = featureLevel;
     this.scheduler = scheduler;
     // Cold keys leave most of the budget to loaded ones.
     admission =
@@ -71,6 +83,8 @@ public final class Router {
             scheduler, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
+    relays = new RelayTable(membership);
+    lanes = new BulkLanes(scheduler, outbox, this::sendForward);
     pending = new PendingCalls(memory);
     forwardCount = metrics.getCounter("forwards_total");
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
@@ -116,6 +130,12 @@ public final class Router {
               senderLogId,
               forward));
     }
+    if (message.getReceiptRequest() != 0) {
+      outbox.getMessage(senderLogId, 0).setReceipt(message.getReceiptRequest());
+    }
+    if (message.getReceipt() != 0) {
+      lanes.onReceipt(senderLogId, message.getReceipt());
+    }
     if (message.getOffersCount() > 0 && !arrivedCalls.isEmpty()) {
       // The head puts of the offered keys start in the next event, and save the writes that wait.
       routeArrivedCalls();
@@ -138,26 +158,23 @@ public final class Router {
             call ->
                 call.location == Location.LOCAL
                     || call.location == Location.EXPIRED
-                    || (call.location == Location.FORWARDED && call.targetLogId == logId))
+                    || (call.hasTarget() && call.targetLogId == logId))
         .forEach(this::route);
   }
 
   /** Routes again the calls that were sent to a log that has since been sealed. */
   public void onViewChanged() {
     admission.onViewChanged(membership.getView());
+    relays.onViewChanged();
+    lanes.onViewChanged(membership.getView());
     pending
-        .selectCalls(
-            call ->
-                call.location == Location.FORWARDED
-                    && !membership.getView().isLive(call.targetLogId))
+        .selectCalls(call -> call.hasTarget() && !membership.getView().isLive(call.targetLogId))
         .forEach(this::route);
     retryDelayedCalls();
   }
 
   public void onMessagesLost(long logId) {
-    List<Call> calls =
-        pending.selectCalls(
-            call -> call.location == Location.FORWARDED && call.targetLogId == logId);
+    List<Call> calls = pending.selectCalls(call -> call.hasTarget() && call.targetLogId == logId);
     if (!calls.isEmpty()) {
       // Each retry restarts a call's wait, so the sweep would never report a log that has left.
       membership.reportUnresponsive(logId);
@@ -259,6 +276,10 @@ public final class Router {
     admission.removeCall(call);
     LocalKeys current = localKeys;
     if (current != null && current.acceptIfHolding(call)) {
+      if (!call.wasHeld) {
+        call.wasHeld = true;
+        membership.countHeldRequest(call.keyHash);
+      }
       return;
     }
     Member preferred = selectDestination(call);
@@ -280,13 +301,17 @@ public final class Router {
     }
   }
 
+  private long getLogId() {
+    return localKeys == null ? 0 : localKeys.getLogId();
+  }
+
   private @Nullable Member selectDestination(Call call) {
     View view = membership.getView();
     // A retry skips the key's earlier holders, one of which may not have answered.
     if (call.attempt > 0 || call.hopCount >= MAX_HOPS - 1) {
       return view.findTarget(call.keyHash);
     }
-    long logId = localKeys == null ? 0 : localKeys.getLogId();
+    long logId = getLogId();
     Member route = call.hopCount == 0 ? view.findRoute(call.keyHash) : null;
     return route != null && route.logId() != logId
         ? route
@@ -320,31 +345,52 @@ public final class Router {
   }
 
   public void forwardCall(Call call, long logId, boolean toHolder) {
-    if (responder.releaseIfAnswered(call)) {
-      return;
-    }
-    if (!admission.tryQueueForPeer(call, logId)) {
+    if (!responder.releaseIfAnswered(call)
+        && !tryForward(call, logId, toHolder ? Hop.HOLDER : Hop.ROUTE)) {
       refuseCall(call, ErrorResponses.OVERLOADED);
-      return;
+    }
+  }
+
+  /** Returns false if the queue of {@code logId} is full. */
+  private boolean tryForward(Call call, long logId, Hop hop) {
+    RelayTable.Entry hotKey = hop == Hop.RELAY ? null : relays.findHotKey(call.keyHash);
+    // Release 0.2.0 sends no receipts.
+    boolean usesLane =
+        hotKey != null || (call.heavy && featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3));
+    if (!admission.tryQueueForPeer(call, logId, usesLane, false)) {
+      return false;
     }
     if (call.forwardId == 0) {
       forwardedCalls.addCall(call);
     }
-    call.location = Location.FORWARDED;
+    call.attempt++;
+    call.hop = hop;
     call.targetLogId = logId;
+    call.routedNanos = scheduler.getEventNanos();
+    if (usesLane) {
+      lanes.addCall(call, hotKey == null ? 0 : hotKey.getPacingNanos());
+    } else {
+      sendForward(call);
+      lanes.joinPacket(logId);
+    }
+    return true;
+  }
+
+  private void sendForward(Call call) {
+    call.location = Location.FORWARDED;
     call.sentNanos = scheduler.getEventNanos();
     sweeper.watchForward(call);
     call.unresolvedCount++;
     forwardCount.increment();
     long timeoutMillis = NANOSECONDS.toMillis(Math.max(0, call.deadlineNanos - call.sentNanos));
     outbox
-        .getMessage(logId, call.request.getInput().size())
+        .getMessage(call.targetLogId, call.request.getInput().size())
         .addForwards(
             Forward.newBuilder()
                 .setForwardId(call.forwardId)
-                .setAttempt(++call.attempt)
+                .setAttempt(call.attempt)
                 .setHopCount(call.hopCount + 1)
-                .setToHolder(toHolder)
+                .setToHolder(call.hop == Hop.HOLDER)
                 .setTimeoutMillis(timeoutMillis)
                 .setRequest(call.request));
   }
@@ -371,7 +417,8 @@ public final class Router {
     }
     boolean latest = call.location == Location.FORWARDED && call.attempt == answer.getAttempt();
     if (latest) {
-      admission.recordAnswer(call, MILLISECONDS.toNanos(answer.getServiceMillis()), nowNanos);
+      long serviceNanos = MILLISECONDS.toNanos(answer.getServiceMillis());
+      admission.recordAnswer(call, serviceNanos, nowNanos);
     }
     if (latest && answer.getRetry()) {
       if (localKeys != null && localKeys.onHolderRefusal(call.getKey(), call.targetLogId)) {

@@ -97,7 +97,7 @@ final class StreamHost {
     if (!isAvailable()
         || !request.getZone().equals(settings.zone())
         || (request.getRequiresGroup() && group.isEmpty())
-        || (request.getRequiresSpareCpu() && backlog.isBusy())
+        || (request.getRequiresSpareCpu() && isBusy())
         || (!hasCapacity && (request.getLogId() != logId || request.getRequiresGroup()))) {
       return null;
     }
@@ -161,6 +161,11 @@ final class StreamHost {
         && streams.values().stream().noneMatch(StreamWriter::isDeletionDenied);
   }
 
+  private boolean isBusy() {
+    Member self = peers.getView().findMember(logId);
+    return backlog.isBusy() || (self != null && self.advertisement().isReduced());
+  }
+
   private Member.State getMemberState() {
     Member self = peers.getView().findMember(logId);
     return self == null ? Member.State.STANDBY : self.state();
@@ -174,7 +179,7 @@ final class StreamHost {
         .setStartMillis(groupStartMillis)
         .setWritesPerSecond(load.writesPerSecond())
         .setMessageWeight(load.messageWeight())
-        .setBusy(backlog.isBusy())
+        .setBusy(isBusy())
         .setUnavailable(!isAvailable());
   }
 

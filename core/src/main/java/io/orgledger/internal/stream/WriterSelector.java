@@ -139,12 +139,15 @@ final class WriterSelector {
     return rankMembers().stream().takeWhile(member -> member.logId() != writerLogId).toList();
   }
 
-  /** Joining members come last, since they compile code and take keys over. */
+  /**
+   * Overloaded members come last, after the joining ones, which compile code and take keys over.
+   */
   private List<Candidate> rankMembers() {
     return peers.getView().getMembers().stream()
         .filter(member -> isAvailable(member.logId()))
         .sorted(
-            Comparator.comparing((Member member) -> member.state() != Member.State.JOINED)
+            Comparator.comparing((Member member) -> member.advertisement().isReduced())
+                .thenComparing(member -> member.state() != Member.State.JOINED)
                 .thenComparingLong(
                     member -> Text.computeHash(settings.zone() + "/" + member.name())))
         .map(

@@ -44,6 +44,12 @@ final class HandoffSender {
    */
   private static final int MAX_PROPOSED_KEY_COUNT = HandoffReceiver.MAX_QUEUED_KEY_COUNT / 2;
 
+  /**
+   * A replica that has lowered its weight has no spare CPU to pace its moves by, and slow passes
+   * through its event queue. It keeps this many keys proposed, and its successors set the pace.
+   */
+  private static final int MAX_SHED_KEY_COUNT = 256;
+
   /** The successor queues proposals, so repeating one only covers its loss and differing views. */
   private static final Backoff PROPOSAL_NANOS = new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(8));
 
@@ -204,25 +210,45 @@ final class HandoffSender {
   /** A drain gives the next batch its share of the remaining time. */
   private void submitTask() {
     Long successorLogId = findNextSuccessor();
-    if (successorLogId == null
-        || (placement.isDraining() && moves.size() - waitingCount >= MAX_PROPOSED_KEY_COUNT)) {
+    if (successorLogId == null || isAwaitingGrants()) {
       currentTaskNumber = 0;
       return;
     }
     long taskNumber = ++taskCount;
     currentTaskNumber = taskNumber;
-    TransferScheduler.Task task = () -> currentTaskNumber == taskNumber ? proposeNextBatch() : 0;
+    TransferScheduler.Task task = () -> currentTaskNumber == taskNumber ? proposeBatches() : 0;
     if (placement.isDraining()) {
       int nextSize = requireNonNull(waitingMovesBySuccessor.get(successorLogId)).size();
       double share = (double) Math.min(nextSize, MAX_BATCH_KEY_COUNT) / waitingCount;
       transfers.submitWithDeadline((long) (getRemainingDrainNanos() * share), task);
+    } else if (placement.isShedding()) {
+      transfers.submitWithDeadline(0, task);
     } else {
       transfers.submitInBackground(task);
     }
   }
 
+  private boolean isAwaitingGrants() {
+    int proposedCount = moves.size() - waitingCount;
+    return placement.isDraining()
+        ? proposedCount >= MAX_PROPOSED_KEY_COUNT
+        : proposedCount >= MAX_SHED_KEY_COUNT && placement.isShedding();
+  }
+
   private long getRemainingDrainNanos() {
     return Math.max(0, drainDeadlineNanos - scheduler.getNanos());
+  }
+
+  private int proposeBatches() {
+    int keyCount = proposeNextBatch();
+    while (!placement.isDraining()
+        && placement.isShedding()
+        && !isAwaitingGrants()
+        && findNextSuccessor() != null) {
+      keyCount += proposeNextBatch();
+    }
+    submitTask();
+    return keyCount;
   }
 
   private int proposeNextBatch() {
@@ -241,7 +267,6 @@ final class HandoffSender {
       waitingCount -= batch.size();
       sendProposal(batch, 0);
     }
-    submitTask();
     return batch.size();
   }
 

@@ -39,6 +39,12 @@ final class LocalPlacement {
     return member != null && member.state() == Member.State.JOINING;
   }
 
+  /** Returns whether this replica has lowered its own weight. */
+  boolean isShedding() {
+    Member self = getView().findMember(localLogId);
+    return self != null && self.advertisement().isReduced();
+  }
+
   void startDrain() {
     draining = true;
   }

@@ -59,6 +59,10 @@ final class SimulatedCpu {
     contention = factor;
   }
 
+  double getContention() {
+    return contention;
+  }
+
   void resetJvm() {
     coldOverhead = INITIAL_COLD_OVERHEAD;
   }

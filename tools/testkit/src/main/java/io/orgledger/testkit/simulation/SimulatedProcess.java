@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -212,6 +213,17 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public DoubleSupplier createProcessLoadSampler() {
+    long[] previous = {world.getNanos(), getBusyNanos()};
+    return () -> {
+      double load = (double) (getBusyNanos() - previous[1]) / (world.getNanos() - previous[0] + 1);
+      previous[0] = world.getNanos();
+      previous[1] = getBusyNanos();
+      return cpu == null ? load : load / cpu.getContention();
+    };
+  }
+
+  @Override
   public double sampleCpuLoad() {
     long elapsedNanos = world.getNanos() - loadSampleNanos;
     long busyNanos = getBusyNanos() - loadSampleBusyNanos;
@@ -243,11 +255,6 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public Cancellable scheduleUrgently(long delayNanos, Runnable task) {
     return new Timer(delayNanos, /* urgent= */ true, task);
-  }
-
-  /** Runs {@code task} once the process has read one packet from outside the simulated network. */
-  public void receivePacket(Runnable task) {
-    receiveInput(getCosts().packetNanos(), /* urgent= */ false, task);
   }
 
   /** Sends one packet out of the simulated network, and runs {@code onSent} outside the process. */

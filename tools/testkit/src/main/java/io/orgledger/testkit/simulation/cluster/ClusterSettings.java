@@ -8,7 +8,7 @@ import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
-import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.peer.WeightSettings;
 import io.orgledger.internal.stream.StreamSettings;
 import java.time.Duration;
 
@@ -18,7 +18,7 @@ public record ClusterSettings(
     Duration listInterval,
     Duration maxViewDelay,
     Duration standby,
-    double weight) {
+    WeightSettings weight) {
   /** The production defaults for a heap of 512 MB. */
   public static final ClusterSettings DEFAULT =
       new ClusterSettings(
@@ -52,14 +52,14 @@ public record ClusterSettings(
 
   public ClusterSettings(
       EngineSettings engine, Duration listInterval, Duration maxViewDelay, Duration standby) {
-    this(engine, listInterval, maxViewDelay, standby, Advertisement.DEFAULT_WEIGHT);
+    this(engine, listInterval, maxViewDelay, standby, WeightSettings.DEFAULT);
   }
 
   public ClusterSettings withMaxViewDelay(Duration delay) {
     return new ClusterSettings(engine, listInterval, delay, standby, weight);
   }
 
-  public ClusterSettings withWeight(double newWeight) {
+  public ClusterSettings withWeight(WeightSettings newWeight) {
     return new ClusterSettings(engine, listInterval, maxViewDelay, standby, newWeight);
   }
 

@@ -115,6 +115,11 @@ final class FalsifiedMembership implements MembershipLifecycle {
   }
 
   @Override
+  public void countHeldRequest(long keyHash) {
+    delegate.countHeldRequest(keyHash);
+  }
+
+  @Override
   public void finishJoin() {
     delegate.finishJoin();
   }

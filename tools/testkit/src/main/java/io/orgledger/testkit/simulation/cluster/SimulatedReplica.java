@@ -215,9 +215,10 @@ public final class SimulatedReplica {
 
   /** Submits {@code request} at the cost of one HTTP exchange. A crash drops the callback. */
   public void submitOverHttp(Request request, long timeoutNanos, Consumer<Response> callback) {
-    process.receivePacket(
+    // A task and not an input: HTTP has its own thread, which does not delay pings.
+    process.execute(
         () -> {
-          process.chargeCpu(process.getCosts().requestNanos());
+          process.chargeCpu(process.getCosts().packetNanos() + process.getCosts().requestNanos());
           engine.submit(
               request,
               timeoutNanos,

@@ -1,6 +1,9 @@
 package io.orgledger.testkit.simulation.swarm;
 
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.HotKey;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
@@ -374,10 +377,23 @@ final class FaultInjector {
   /** Another name gives the member an unrelated set of keys. */
   private static Member renameMember(Member member, long salt) {
     return new Member(
-        member.logId(),
-        member.name() + salt,
-        member.generation(),
-        member.address(),
-        member.state());
+            member.logId(),
+            member.name() + salt,
+            member.generation(),
+            member.address(),
+            member.state())
+        .withAdvertisement(inventAdvertisement(member.logId() ^ salt));
+  }
+
+  /** The load of a run is too low for hot keys, and seldom lowers a weight. */
+  private static Advertisement inventAdvertisement(long seed) {
+    SplittableRandom random = new SplittableRandom(~seed);
+    long keyHash = Text.computeHash("key-" + random.nextInt(3));
+    return new Advertisement(
+        /* revision= */ 1,
+        /* configuredWeight= */ 1,
+        random.nextBoolean() ? 1 : 0.5,
+        random.nextInt(4) == 0 ? List.of(keyHash) : List.of(),
+        random.nextInt(3) == 0 ? List.of(new HotKey(keyHash, 1 + random.nextInt(2))) : List.of());
   }
 }

@@ -13,8 +13,8 @@ import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.peer.WeightSettings;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.testkit.simulation.CpuCosts;
@@ -32,6 +32,10 @@ class AdmissionScenarioTest {
   private static final List<String> KEYS = Scenario.findKeys("b", "a").limit(10_000).toList();
   private static final int LOADED_KEY_COUNT = 200;
   private static final int LOAD_SECONDS = 4;
+
+  /** Otherwise b would pass its keys to a, which has unlimited CPU, and end the overload. */
+  private static final ClusterSettings SETTINGS =
+      ClusterSettings.DEFAULT.withWeight(new WeightSettings(1, /* isAdaptive= */ false));
 
   private long commandNanos;
   private final Command<Empty, Empty> increment =
@@ -97,7 +101,6 @@ class AdmissionScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "p99 during the whole flood")
   void servesOtherKeysFromTheStartOfAFlood() {
     assertThat(getP99(runFloodOfOneKey())).as("p99 during the whole flood").isLessThan(500);
   }
@@ -164,8 +167,7 @@ class AdmissionScenarioTest {
   private SimulatedReplica startReplica(String name) {
     Application application = Application.newBuilder().addCommand(increment).build();
     var replica =
-        new SimulatedReplica(
-            world, name, world.startProcess(name), ClusterSettings.DEFAULT, application);
+        new SimulatedReplica(world, name, world.startProcess(name), SETTINGS, application);
     world.waitUntil(replica::isReady, Scenario.TIMEOUT);
     return replica;
   }

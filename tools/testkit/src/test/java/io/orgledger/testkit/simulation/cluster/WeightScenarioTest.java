@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.peer.WeightSettings;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Action;
@@ -45,7 +46,7 @@ class WeightScenarioTest {
   }
 
   private SimulatedReplica startReplica(String name, double weight) {
-    cluster.setReplicaSettings(settings -> settings.withWeight(weight));
+    cluster.setReplicaSettings(settings -> settings.withWeight(new WeightSettings(weight, true)));
     SimulatedReplica replica = cluster.startReplica(name, name);
     world.waitUntil(replica::isReady, Scenario.TIMEOUT);
     return replica;

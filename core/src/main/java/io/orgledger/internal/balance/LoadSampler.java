@@ -1,0 +1,92 @@
+package io.orgledger.internal.balance;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Measures the queueing delay of the protocol thread with an empty task that a timer queues. Unlike
+ * CPU time, that also shows a quota, a stolen core and the kernel's work on packets.
+ */
+final class LoadSampler {
+  /** The samples keep to this grid, so that they cover all phases of a 100 ms quota period. */
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(111);
+
+  private static final long PERIOD_NANOS = SECONDS.toNanos(1);
+
+  private static final int MAX_STARVED_CPU_PERCENT = 30;
+
+  private final Scheduler scheduler;
+  private final Consumer<Period> listener;
+  private final DoubleSupplier cpuLoad;
+  private long dueNanos;
+  private boolean isProbeQueued;
+  private long probeDueNanos;
+  private long periodStartNanos;
+  private long delaySumNanos;
+  private long minDelayNanos = PERIOD_NANOS;
+  private int sampleCount;
+
+  /** The samples of about a second, or one that took longer. */
+  record Period(double seconds, int meanDelayMicros, int minDelayMicros, int cpuPercent) {
+    /** Returns whether a delay cannot come from the replica's own work. */
+    boolean isShortOfCpu() {
+      return cpuPercent <= MAX_STARVED_CPU_PERCENT;
+    }
+  }
+
+  /** Starts the samples. */
+  LoadSampler(Scheduler scheduler, Consumer<Period> listener) {
+    this.scheduler = scheduler;
+    this.listener = listener;
+    cpuLoad = scheduler.createProcessLoadSampler();
+    periodStartNanos = scheduler.getNanos();
+    dueNanos = periodStartNanos;
+    scheduleSample(periodStartNanos);
+  }
+
+  /** The timer is urgent, so that periods end on time behind a backlog of seconds. */
+  private void scheduleSample(long nowNanos) {
+    dueNanos += (1 + (nowNanos - dueNanos) / SAMPLE_NANOS) * SAMPLE_NANOS;
+    scheduler.scheduleUrgently(dueNanos - nowNanos, this::startSample);
+  }
+
+  private void recordDelay() {
+    long delayNanos = Math.min(PERIOD_NANOS, scheduler.getNanos() - probeDueNanos);
+    delaySumNanos += delayNanos;
+    minDelayNanos = Math.min(minDelayNanos, delayNanos);
+    sampleCount++;
+  }
+
+  private void startSample() {
+    if (isProbeQueued) {
+      recordDelay();
+    } else {
+      isProbeQueued = true;
+      probeDueNanos = dueNanos;
+      scheduler.execute(
+          () -> {
+            isProbeQueued = false;
+            recordDelay();
+          });
+    }
+    long nowNanos = scheduler.getNanos();
+    scheduleSample(nowNanos);
+    if (sampleCount > 0 && nowNanos - periodStartNanos >= PERIOD_NANOS - SAMPLE_NANOS / 2) {
+      listener.accept(
+          new Period(
+              (nowNanos - periodStartNanos) / 1e9,
+              (int) NANOSECONDS.toMicros(delaySumNanos / sampleCount),
+              (int) NANOSECONDS.toMicros(minDelayNanos),
+              (int) (100 * cpuLoad.getAsDouble())));
+      periodStartNanos = nowNanos;
+      delaySumNanos = 0;
+      minDelayNanos = PERIOD_NANOS;
+      sampleCount = 0;
+    }
+  }
+}

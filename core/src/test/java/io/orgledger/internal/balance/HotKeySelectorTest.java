@@ -1,0 +1,47 @@
+package io.orgledger.internal.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.placement.HotKey;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class HotKeySelectorTest {
+  private static final long KEY_HASH = 42;
+
+  private final RequestCounter counter = new RequestCounter();
+  private final HotKeySelector selector = new HotKeySelector();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void selectsKeyOnlyOnBusyHolderUnlessItIsHotAlready() {
+    assertThat(runPeriod(2400, /* cpuPercent= */ 30, /* isHot= */ false)).isEmpty();
+    assertThat(runPeriod(300, /* cpuPercent= */ 90, /* isHot= */ false)).isEmpty();
+    assertThat(runPeriod(2400, /* cpuPercent= */ 30, /* isHot= */ true))
+        .containsExactly(new HotKey(KEY_HASH, 10));
+  }
+
+  @Test
+  void keepsRelayCountWhileRateVariesAndDropsIdleKey() {
+    List<HotKey> selected = runPeriod(2400, /* cpuPercent= */ 90, /* isHot= */ false);
+    for (int period = 0; period < 100; period++) {
+      assertThat(runPeriod(random.nextInt(1300, 2900), 30, false)).isEqualTo(selected);
+    }
+    for (int period = 0; period < 9; period++) {
+      assertThat(runPeriod(0, 30, false)).containsExactly(new HotKey(KEY_HASH, 10));
+    }
+
+    assertThat(runPeriod(0, 30, true)).isEmpty();
+  }
+
+  /** Serves the key beside at least 5,000 requests for other keys. */
+  private List<HotKey> runPeriod(int requestCount, int cpuPercent, boolean isHot) {
+    for (int index = 0; index < 5000; index++) {
+      counter.countRequest(index < requestCount ? KEY_HASH : random.nextLong());
+      counter.countRequest(random.nextLong());
+    }
+    var rates = counter.finishPeriod(1, HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
+    return selector.selectKeys(rates.busiestKeys(), cpuPercent, keyHash -> isHot);
+  }
+}

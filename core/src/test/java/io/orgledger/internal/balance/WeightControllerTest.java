@@ -1,0 +1,120 @@
+package io.orgledger.internal.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.balance.WeightController.Decision;
+import io.orgledger.internal.balance.WeightController.Fleet;
+import io.orgledger.internal.proto.LoadReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WeightControllerTest {
+  private static final Fleet IDLE_FLEET = createFleet(1, 30, 0);
+
+  private final WeightController controller = new WeightController();
+
+  @BeforeEach
+  void finishWarmUp() {
+    assertThat(runPeriods(30, IDLE_FLEET, fraction -> 500)).isEmpty();
+    runPeriods(1, IDLE_FLEET, fraction -> 1);
+  }
+
+  @Test
+  void ignoresDelayOfTwoPeriods() {
+    for (int count = 0; count < 10; count++) {
+      runPeriods(2, IDLE_FLEET, fraction -> 900);
+      runPeriods(1, IDLE_FLEET, fraction -> 1);
+    }
+
+    assertThat(controller.getFraction()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsWeightUnlessPeersCanTakeTheKeys() {
+    Fleet recovering = new Fleet(IDLE_FLEET.peerLoads(), 0.01, 0, /* isRecovering= */ true);
+    List<LoadReport> loads = new ArrayList<>(IDLE_FLEET.peerLoads().subList(0, 6));
+    loads.addAll(createFleet(100, 100, 0).peerLoads().subList(0, 2));
+    Fleet partlyOverloaded = new Fleet(loads, 0.01, 0, /* isRecovering= */ false);
+    for (Fleet fleet :
+        List.of(
+            createFleet(15, 30, 0),
+            createFleet(1, 85, 0),
+            createFleet(1, 30, 0.12),
+            recovering,
+            partlyOverloaded)) {
+      assertThat(runPeriods(100, fleet, fraction -> 500)).as("%s", fleet).isEmpty();
+    }
+  }
+
+  @Test
+  void settlesAtTheLoadThatTheReplicaCanCarry() {
+    // A queue whose utilization is 1 at 0.3 of the keys.
+    DoubleUnaryOperator delay = fraction -> fraction >= 0.3 ? 500 : 2 / (1 - fraction / 0.3);
+    runPeriods(300, IDLE_FLEET, delay);
+
+    assertThat(runPeriods(10_000, IDLE_FLEET, delay)).isEmpty();
+    assertThat(controller.getFraction()).isBetween(0.15, 0.3);
+  }
+
+  @Test
+  void doublesTheWaitAfterEachIncreaseThatOverloads() {
+    List<Integer> changes = runPeriods(8000, IDLE_FLEET, fraction -> fraction > 0.9 ? 50 : 1);
+
+    assertThat(changes.stream().filter(period -> period < 1000)).hasSizeGreaterThan(10);
+    assertThat(changes.stream().filter(period -> period >= 4200)).hasSizeBetween(3, 6);
+  }
+
+  @Test
+  void restoresWeightOnceThePeersAreAsSlow() {
+    runPeriods(3, IDLE_FLEET, fraction -> 200);
+    assertThat(controller.getFraction()).isEqualTo(0.25);
+
+    runPeriods(70, createFleet(200, 100, 0), fraction -> 200);
+
+    assertThat(controller.getFraction()).isEqualTo(1);
+  }
+
+  @Test
+  void sealsOnceWhenStarvedAndAsksForRequestsOnlyAtFullWeight() {
+    var starved = new LoadSampler.Period(1, 600_000, 200_000, /* cpuPercent= */ 10);
+    List<Decision> decisions = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      decisions.add(controller.finishPeriod(starved, IDLE_FLEET));
+    }
+    assertThat(decisions).filteredOn(Decision.KEEP::equals).hasSize(19);
+    assertThat(decisions.get(2)).isEqualTo(Decision.REDUCE_AND_SEAL);
+
+    runPeriods(129, IDLE_FLEET, fraction -> 1);
+    assertThat(controller.getFraction()).isBetween(0.5, 0.99);
+    assertThat(controller.isWithdrawn()).isTrue();
+    runPeriods(1, IDLE_FLEET, fraction -> 1);
+    assertThat(controller.isWithdrawn()).isFalse();
+  }
+
+  /** Returns the periods in which the fraction changed. The replica has a whole core. */
+  private List<Integer> runPeriods(int count, Fleet fleet, DoubleUnaryOperator delayMillis) {
+    List<Integer> changes = new ArrayList<>();
+    for (int period = 0; period < count; period++) {
+      int micros = (int) (1000 * delayMillis.applyAsDouble(controller.getFraction()));
+      if (controller.finishPeriod(new LoadSampler.Period(1, micros, micros, 100), fleet)
+          != Decision.KEEP) {
+        changes.add(period);
+      }
+    }
+    return changes;
+  }
+
+  private static Fleet createFleet(int delayMillis, int cpuPercent, double shedShare) {
+    LoadReport load =
+        LoadReport.newBuilder()
+            .setQueueDelayMicros(1000 * delayMillis)
+            .setCpuPercent(cpuPercent)
+            .build();
+    return new Fleet(
+        Collections.nCopies(8, load), /* ownShare= */ 0.01, shedShare, /* isRecovering= */ false);
+  }
+}
