@@ -3,29 +3,47 @@ package io.orgledger.internal.routing;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.HotKey;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The hot keys of the view, and the pacing of their forwards on each link. */
+/**
+ * The hot keys of the view, and their relays. In a large fleet each link has too few forwards of a
+ * key to combine them, so the first attempts go through the members that rank next for the key
+ * (journal/decisions/ownership/hot-keys.md).
+ */
 final class RelayTable {
+  /** A replica with more forwards of a key than one in this time combines the excess itself. */
+  private static final long RELAYED_FORWARD_NANOS = MILLISECONDS.toNanos(8);
+
+  private static final long MAX_BURST_NANOS = 8 * RELAYED_FORWARD_NANOS;
+
   /** Each link to the holder sends a packet at most this often, times the number of such links. */
   private static final long PACING_NANOS_PER_LINK = MICROSECONDS.toNanos(2500);
 
   private static final long MAX_PACING_NANOS = MILLISECONDS.toNanos(20);
 
+  private final Scheduler scheduler;
   private final Membership membership;
   private final Map<Long, Entry> entriesByKeyHash = new HashMap<>();
+
+  /** The smoothed queueing delays of the relays, from their answers. */
+  private final Map<Long, Long> delaysByLogId = new HashMap<>();
 
   private View view = View.EMPTY;
 
   /** One hot key. */
   static final class Entry {
+    private int relayCount;
     private long pacingNanos;
+    private long relayedUntilNanos;
+    private @Nullable List<Member> relays;
 
     /** Returns the minimum time between two packets with this key's forwards on one link. */
     long getPacingNanos() {
@@ -33,27 +51,83 @@ final class RelayTable {
     }
   }
 
-  RelayTable(Membership membership) {
+  RelayTable(Scheduler scheduler, Membership membership) {
+    this.scheduler = scheduler;
     this.membership = membership;
   }
 
   void onViewChanged() {
     view = membership.getView();
     entriesByKeyHash.clear();
+    delaysByLogId.keySet().removeIf(logId -> !view.isLive(logId));
     // A former holder's advertisement covers the time until the new holder has measured the key.
     for (Member member : view.getMembers()) {
       for (HotKey key : member.advertisement().hotKeys()) {
         if (member.state() != Member.State.RETIRED) {
           Entry entry = entriesByKeyHash.computeIfAbsent(key.keyHash(), unused -> new Entry());
-          int linkCount = view.getCandidates().size() - 1;
+          entry.relayCount = Math.max(entry.relayCount, key.relayCount());
+          int linkCount = isFleetSmall() ? view.getCandidates().size() - 1 : entry.relayCount;
           entry.pacingNanos = Math.min(MAX_PACING_NANOS, linkCount * PACING_NANOS_PER_LINK);
+          entry.relayedUntilNanos = scheduler.getNanos();
         }
       }
     }
   }
 
+  /** Returns whether pacing every link saves as many packets as relays would. */
+  private boolean isFleetSmall() {
+    return (view.getCandidates().size() - 1) * PACING_NANOS_PER_LINK <= MAX_PACING_NANOS;
+  }
+
   /** Returns null unless the key is hot. */
   @Nullable Entry findHotKey(long keyHash) {
     return entriesByKeyHash.isEmpty() ? null : entriesByKeyHash.get(keyHash);
+  }
+
+  /** Returns the relay for a first attempt on its way to {@code route}, or null for none. */
+  @Nullable Member selectRelay(long keyHash, Member route, long localLogId) {
+    Entry entry = findHotKey(keyHash);
+    long nowNanos = scheduler.getEventNanos();
+    if (entry == null || isFleetSmall() || entry.relayedUntilNanos - nowNanos > MAX_BURST_NANOS) {
+      return null;
+    }
+    if (entry.relays == null) {
+      List<Member> relays =
+          view.getPlacement()
+              .selectMembers(member -> mayRelay(member) && member.logId() != route.logId())
+              .listByScore(keyHash, entry.relayCount);
+      entry.relays =
+          relays.stream().anyMatch(member -> member.logId() == localLogId) ? List.of() : relays;
+    }
+    if (entry.relays.isEmpty()) {
+      return null;
+    }
+    entry.relayedUntilNanos =
+        nowNanos + Math.max(0, entry.relayedUntilNanos - nowNanos) + RELAYED_FORWARD_NANOS;
+    Member relay = selectFasterOfTwo(entry.relays);
+    return membership.isSuspected(relay.logId()) ? null : relay;
+  }
+
+  private static boolean mayRelay(Member member) {
+    return member.state() == Member.State.JOINED
+        && !member.advertisement().isReduced()
+        && member.advertisement().hotKeys().isEmpty();
+  }
+
+  /** The delay of the slower one decays, so that it is tried again. */
+  private Member selectFasterOfTwo(List<Member> relays) {
+    Member first = relays.get(scheduler.getRandom().nextInt(relays.size()));
+    Member second = relays.get(scheduler.getRandom().nextInt(relays.size()));
+    boolean isFirstFaster =
+        delaysByLogId.getOrDefault(first.logId(), 0L)
+            <= delaysByLogId.getOrDefault(second.logId(), 0L);
+    delaysByLogId.computeIfPresent(
+        (isFirstFaster ? second : first).logId(), (logId, nanos) -> nanos - nanos / 16);
+    return isFirstFaster ? first : second;
+  }
+
+  /** Records the time that a forward and its answer spent in queues on the way to a relay. */
+  void recordDelay(long relayLogId, long delayNanos) {
+    delaysByLogId.merge(relayLogId, delayNanos, (previous, latest) -> (previous + latest) / 2);
   }
 }

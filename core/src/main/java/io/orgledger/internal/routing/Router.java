@@ -52,6 +52,7 @@ public final class Router {
   private final RelayTable relays;
   private final BulkLanes lanes;
   private final Supplier<FeatureLevel> featureLevel;
+  private final Metrics.Counter relayedCount;
   private final ExplainTimeoutHandler explainTimeouts;
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter forwardNanos;
@@ -83,8 +84,9 @@ public final class Router {
             scheduler, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
-    relays = new RelayTable(membership);
+    relays = new RelayTable(scheduler, membership);
     lanes = new BulkLanes(scheduler, outbox, this::sendForward);
+    relayedCount = metrics.getCounter("relayed_forwards_total");
     pending = new PendingCalls(memory);
     forwardCount = metrics.getCounter("forwards_total");
     forwardNanos = metrics.getCounter("forward_nanoseconds_total");
@@ -238,7 +240,7 @@ public final class Router {
       responder.sendAnswer(call, ErrorResponses.CUT_OFF, true);
     } else if (!pending.tryAdd(call)) {
       overloadCount.increment();
-      responder.sendAnswer(call, ErrorResponses.OVERLOADED, false);
+      responder.sendAnswer(call, ErrorResponses.OVERLOADED, isRelaying(call));
     } else {
       hasAdmittedCall = true;
       lastAdmissionNanos = scheduler.getEventNanos();
@@ -297,8 +299,24 @@ public final class Router {
     } else if (preferred == null || call.hopCount >= MAX_HOPS) {
       postponeCall(call);
     } else {
-      forwardCall(call, preferred.logId(), false);
+      boolean isFirstAttempt = call.attempt == 0 && call.hopCount == 0;
+      Member relay =
+          isFirstAttempt ? relays.selectRelay(call.keyHash, preferred, getLogId()) : null;
+      if (relay != null && tryForward(call, relay.logId(), Hop.RELAY)) {
+        relayedCount.increment();
+      } else {
+        forwardCall(call, preferred.logId(), false);
+      }
     }
+  }
+
+  /** Returns whether a peer has sent the first attempt of a hot key that is placed elsewhere. */
+  private boolean isRelaying(Call call) {
+    if (call.hopCount != 1 || call.isResend() || relays.findHotKey(call.keyHash) == null) {
+      return false;
+    }
+    Member route = membership.getView().findRoute(call.keyHash);
+    return route != null && route.logId() != getLogId();
   }
 
   private long getLogId() {
@@ -357,7 +375,7 @@ public final class Router {
     // Release 0.2.0 sends no receipts.
     boolean usesLane =
         hotKey != null || (call.heavy && featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3));
-    if (!admission.tryQueueForPeer(call, logId, usesLane, false)) {
+    if (!admission.tryQueueForPeer(call, logId, usesLane, hotKey != null && isRelaying(call))) {
       return false;
     }
     if (call.forwardId == 0) {
@@ -419,6 +437,9 @@ public final class Router {
     if (latest) {
       long serviceNanos = MILLISECONDS.toNanos(answer.getServiceMillis());
       admission.recordAnswer(call, serviceNanos, nowNanos);
+      if (call.hop == Hop.RELAY) {
+        relays.recordDelay(call.targetLogId, nowNanos - call.sentNanos - serviceNanos);
+      }
     }
     if (latest && answer.getRetry()) {
       if (localKeys != null && localKeys.onHolderRefusal(call.getKey(), call.targetLogId)) {
