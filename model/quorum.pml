@@ -6,6 +6,7 @@
  * that is slow or unreachable. A tombstone may appear in any empty copy at any time, which covers other sealers.
  *
  * WITH_DATA_LOSS lets bucket 0 return to an empty state, or to one before the marker that the root names.
+ * WITH_TWO_BUCKETS omits bucket 2 from the stream, so that one answer shows a segment unsaved.
  * WITH_RECENT_ROLLBACK lets it lose any slots and keep its markers, while every scan gets the answers of the other two.
  *
  * Sets of slots and buckets are bit masks. Not modeled: keys, listings, reservations, liveness.
@@ -107,10 +108,18 @@ end:
   od
 }
 
+#ifdef WITH_TWO_BUCKETS
+#define is_member(bucket) (bucket != 2)
+#define QUORUM_SIZE 1
+#else
+#define is_member(bucket) true
+#define QUORUM_SIZE 2
+#endif
+
 #ifdef WITH_ERASURE /* Rule 21 puts a tombstone in a copy with an unresolved attempt, so each put lands once. */
 #define may_land(bucket) (!contains(accepted_slots[bucket], slot))
 #else
-#define may_land(bucket) true
+#define may_land(bucket) is_member(bucket)
 #endif
 
 #ifdef WITHOUT_COLLECTION
@@ -168,7 +177,7 @@ end:
 #ifdef MUTANT_SCAN_IGNORES_MARKER
 #define is_counted(bucket) true
 #else
-#define is_counted(bucket) (bucket != 0 || contains(markers, marker))
+#define is_counted(bucket) (is_member(bucket) && (bucket != 0 || contains(markers, marker)))
 #endif
 
 #if defined(WITH_RECENT_ROLLBACK) && !defined(MUTANT_SCAN_OMITS_THIRD_ANSWER)
@@ -201,7 +210,7 @@ end:
 #ifdef MUTANT_ONE_TOMBSTONE_FENCES
 #define FENCING_COPY_COUNT 1
 #else
-#define FENCING_COPY_COUNT 2
+#define FENCING_COPY_COUNT QUORUM_SIZE
 #endif
 
 active proctype sealer() {
@@ -239,7 +248,7 @@ end:
 #elif defined(MUTANT_READ_OMITS_SINGLE_COPY)
 #define may_skip_single_copy (segment_count == 1 && other_count >= 1)
 #else
-#define may_skip_single_copy (other_count >= 2)
+#define may_skip_single_copy (other_count >= QUORUM_SIZE)
 #endif
 #ifdef MUTANT_READ_RETURNS_SINGLE_COPY
 #define PROVING_COPY_COUNT 1
@@ -263,7 +272,7 @@ end:
 #ifdef MUTANT_READ_WRITES_BACK
   :: d_step { has_segment && !is_occupied(1, slot) -> add(segment_slots[1], slot) }
 #endif
-  :: d_step { is_scanning && !has_segment && other_count >= 2 && has_awaited_answers -> end_window(); advance_slot() }
+  :: d_step { is_scanning && !has_segment && other_count >= QUORUM_SIZE && has_awaited_answers -> end_window(); advance_slot() }
   :: d_step { is_scanning && has_segment && may_skip_single_copy -> advance_slot() }
   :: d_step {
        is_scanning && has_segment ->
@@ -283,7 +292,7 @@ end:
 }
 #endif
 
-/* Each copy is a tombstone, or was deleted after its put had been resolved. */
+/* Each copy is a tombstone, or was deleted after its put had been resolved. A bucket that loses tombstones needs the sweeps. */
 #define is_purged(bucket) (segment_slots[bucket] == 0 && (tombstone_slots[bucket] | accepted_slots[bucket]) == to_mask(SLOT_COUNT) - 1)
 #ifdef MUTANT_ERASURE_IN_TWO_BUCKETS
 #define PURGED_BUCKET_COUNT 2
@@ -297,7 +306,7 @@ end:
   do
 #ifdef WITH_ERASURE
   :: d_step { !erasure_complete && is_purged(0) + is_purged(1) + is_purged(2) >= PURGED_BUCKET_COUNT -> erasure_complete = true }
-  :: check_invariant(!erasure_complete || (segment_slots[0] | segment_slots[1] | segment_slots[2]) == 0)
+  :: check_invariant(!erasure_complete || ((has_lost_data || segment_slots[0] == 0) && (segment_slots[1] | segment_slots[2]) == 0))
 #endif
   :: check_invariant(!root.sealed || observed_batch <= root.last_batch) /* Nothing is lost, and nothing is saved after the seal. */
   od

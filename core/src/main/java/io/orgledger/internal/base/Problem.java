@@ -33,6 +33,8 @@ public record Problem(Kind kind, @Nullable String key, String description) {
     PAUSED_KEYS,
     /** A bucket that keeps object versions, which no erasure can delete. */
     BUCKET_VERSIONING,
+    /** A zonal bucket that fails, and that erasures wait for. */
+    ZONAL_BUCKET,
     PAUSED_IMPORTS;
 
     public String getLabel() {

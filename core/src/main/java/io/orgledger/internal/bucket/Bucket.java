@@ -90,7 +90,10 @@ public final class Bucket {
     stored = existing == null ? layout.createLayout() : existing;
     store =
         new FeatureLevelStore(
-            stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
+            new ZonalBucketPool(
+                stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
+                location.getZonalBuckets(),
+                shard -> openShard(loop, shard, new Metrics())),
             FeatureLevelStore.getLevel(stored.record()));
   }
 

@@ -11,6 +11,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
+import io.orgledger.internal.stream.ZonalGarbage;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -79,6 +80,22 @@ final class CheckRun {
               deletedCount += deleted.size();
               onDone.run();
             });
+  }
+
+  /** Like {@link #collectObjects}, for the objects of a retired log's zonal streams. */
+  void collectZonalObjects(ZonalGarbage garbage, Runnable onDone) {
+    garbage.forEachObject(
+        (name, bucket) ->
+            report(Finding.Kind.COLLECTABLE, name, "in " + bucket + "; no root names its stream"));
+    if (collects) {
+      garbage.removeObjects(
+          () -> {
+            garbage.forEachObject((name, bucket) -> deletedCount++);
+            onDone.run();
+          });
+    } else {
+      onDone.run();
+    }
   }
 
   /**

@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.stream.SegmentCollector;
+import io.orgledger.internal.stream.ZonalGarbage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +33,8 @@ final class LogChecker {
   private static final Pattern OBJECT_NAME =
       Pattern.compile(
           ObjectNames.LOG_PREFIX
-              + "([0-9a-f]{16})/(root|run-[0-9]+|(?:slot|reservation)-[0-9]+-[0-9]+)");
+              + "([0-9a-f]{16})/(root|run-[0-9]+|zonal-set-[0-9a-f]{16}"
+              + "|(?:slot|reservation|zonal-reservation)-[0-9]+-[0-9]+)");
 
   private final CheckRun run;
   private final Set<Long> checkedLogIds = new HashSet<>();
@@ -93,7 +95,11 @@ final class LogChecker {
             run.collectObjects(
                 listedRuns,
                 "its log is retired",
-                () -> collectSegments(logId, listedNames, onDone));
+                () ->
+                    collectSegments(
+                        logId,
+                        listedNames,
+                        () -> collectZonalSegments(logId, listedNames, onDone)));
             return;
           }
           Set<String> referenced = getRunNames(root);
@@ -112,6 +118,21 @@ final class LogChecker {
             listedNames,
             segments -> run.collectObjects(segments, "no root names its stream", onDone),
             onDone);
+  }
+
+  private void collectZonalSegments(long retiredLogId, List<String> listedNames, Runnable onDone) {
+    var garbage =
+        new ZonalGarbage(
+            run.store,
+            retiredLogId,
+            listedNames,
+            cause -> {
+              run.report(Finding.Kind.UNREADABLE, ObjectNames.getSlotPrefix(retiredLogId), cause);
+              onDone.run();
+            });
+    new SegmentCollector(run.store)
+        .findZonalGarbage(
+            retiredLogId, garbage, () -> run.collectZonalObjects(garbage, onDone), onDone, onDone);
   }
 
   private static Set<String> getRunNames(Root root) {

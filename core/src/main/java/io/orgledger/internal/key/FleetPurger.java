@@ -47,6 +47,7 @@ final class FleetPurger {
   private final LogWriter log;
   private final StoreClient store;
   private final PeerOutbox outbox;
+  private final SegmentCollector collector;
 
   /** The id of the request that this log is working on, for each requesting log. */
   private final Map<Long, Long> servedPurgeIds = new HashMap<>();
@@ -67,6 +68,7 @@ final class FleetPurger {
     this.log = log;
     this.store = store;
     this.outbox = outbox;
+    collector = new SegmentCollector(store);
   }
 
   /**
@@ -100,7 +102,11 @@ final class FleetPurger {
               LOGGER.debug("not a member object: {}", e.getMessage());
             }
           }
-          callback.accept(logIds);
+          collector.collectDeferredLogs(
+              deferredLogIds -> {
+                logIds.addAll(deferredLogIds);
+                callback.accept(logIds);
+              });
         });
   }
 

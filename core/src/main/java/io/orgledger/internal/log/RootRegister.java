@@ -66,6 +66,7 @@ public final class RootRegister {
         StreamFormat.appendBatches(previous.root(), fencedBatches).toBuilder()
             .clearAttachment()
             .clearStartSlot()
+            .clearMarkerNumbers()
             .setState(LogState.LOG_STATE_SEALED)
             .setSealedBy(sealedBy)
             .build();

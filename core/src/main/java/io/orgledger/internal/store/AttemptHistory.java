@@ -106,7 +106,7 @@ record AttemptHistory(
       case PUT ->
           switch (request.kind()) {
             case ROOT -> Problem.Kind.ROOT_PUT;
-            case RUN, SLOT, LOG_OTHER -> Problem.Kind.RUN_PUT;
+            case RUN, SLOT, ZONAL_MARKER, LOG_OTHER -> Problem.Kind.RUN_PUT;
             case HEAD, CREATION_MARKER -> Problem.Kind.HEAD_PUT;
             case PAGE -> Problem.Kind.PAGE_PUT;
             case PEER_KEY, PROBE, OTHER -> Problem.Kind.OTHER_PUT;

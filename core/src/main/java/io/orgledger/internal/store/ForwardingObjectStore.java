@@ -1,6 +1,7 @@
 package io.orgledger.internal.store;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.ZonalSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,16 @@ public abstract class ForwardingObjectStore implements ObjectStore {
   @Override
   public long getClockMillis() {
     return delegate.getClockMillis();
+  }
+
+  @Override
+  public @Nullable ZonalSet getZonalSet() {
+    return delegate.getZonalSet();
+  }
+
+  @Override
+  public ObjectStore openZonalBucket(ZonalSet set, int index) {
+    return delegate.openZonalBucket(set, index);
   }
 
   @Override

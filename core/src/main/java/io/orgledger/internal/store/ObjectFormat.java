@@ -28,6 +28,7 @@ public enum ObjectFormat {
   RUN_INDEX('I'),
   RUN_RECORD('D'),
   SLOT('S'),
+  ZONAL_SET('Z'),
   MEMBER('M'),
   CHALLENGE('L'),
   GENERATION('G'),

@@ -9,6 +9,8 @@ public enum ObjectKind {
   RUN,
   /** A segment or tombstone of a commit stream. */
   SLOT,
+  /** Shows that a zonal bucket has lost nothing since a stream writer put it there. */
+  ZONAL_MARKER,
   /** Another object of a log, or the prefix of a listing of its objects. */
   LOG_OTHER,
   PEER_KEY,
@@ -43,6 +45,9 @@ public enum ObjectKind {
     int startIndex = name.lastIndexOf('/') + 1;
     if (name.startsWith(ObjectNames.SLOT_FILE_PREFIX, startIndex)) {
       return SLOT;
+    }
+    if (name.startsWith(ZonalNames.MARKER_FILE_PREFIX, startIndex)) {
+      return ZONAL_MARKER;
     }
     return name.startsWith(ObjectNames.RUN_FILE_PREFIX, startIndex) ? RUN : LOG_OTHER;
   }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.store;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.ZonalSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,19 @@ public interface ObjectStore {
    * Tells the process that the cluster has at least {@code level}, as a peer or a put has shown.
    */
   default void reportFeatureLevel(FeatureLevel level) {}
+
+  /** Returns the zonal buckets that this process was given, or null. */
+  default @Nullable ZonalSet getZonalSet() {
+    return null;
+  }
+
+  /**
+   * Returns the bucket {@code index} of {@code set}, without a request. Its requests bypass the
+   * stores that wrap this one.
+   */
+  default ObjectStore openZonalBucket(ZonalSet set, int index) {
+    throw new UnsupportedOperationException("this store cannot open zonal bucket " + index);
+  }
 
   /** Returns the number of shards, which throttle requests independently. */
   default int getShardCount() {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -105,24 +106,57 @@ public final class StoreClient {
   }
 
   public StoreClient(ObjectStore store, Scheduler scheduler, BooleanSupplier isActive) {
+    this(
+        store,
+        scheduler,
+        isActive,
+        store instanceof SharedState state
+            ? state
+            : new OwnState(new AttemptBudget(), new StoreHealth(store, scheduler)));
+  }
+
+  private StoreClient(
+      ObjectStore store, Scheduler scheduler, BooleanSupplier isActive, SharedState shared) {
     this.store = store;
     this.scheduler = scheduler;
     this.isActive = isActive;
-    shared =
-        store instanceof SharedState state
-            ? state
-            : new OwnState(new AttemptBudget(), new StoreHealth(store, scheduler));
+    this.shared = shared;
   }
 
   /** Returns a client whose operations also end once {@code isNeeded} is false. */
   public StoreClient createScopedClient(BooleanSupplier isNeeded) {
-    return new StoreClient(
-        store, scheduler, () -> isActive.getAsBoolean() && isNeeded.getAsBoolean());
+    return createClient(() -> isActive.getAsBoolean() && isNeeded.getAsBoolean());
   }
 
   /** Returns a client of the same store, whose operations can outlast those of this one. */
   public StoreClient createClient(BooleanSupplier isNeeded) {
-    return new StoreClient(store, scheduler, isNeeded);
+    return new StoreClient(store, scheduler, isNeeded, shared);
+  }
+
+  /** See {@link ObjectStore#getZonalSet}. */
+  public @Nullable ZonalSet getZonalSet() {
+    return store.getZonalSet();
+  }
+
+  /** See {@link ObjectStore#openZonalBucket}. */
+  public ObjectStore openZonalBucket(ZonalSet set, int index) {
+    return store.openZonalBucket(set, index);
+  }
+
+  /** Returns a client of a zonal bucket, whose operations end with those of this one. */
+  public StoreClient createZonalClient(ZonalSet set, int index) {
+    return new StoreClient(openZonalBucket(set, index), scheduler, isActive);
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, if this client is still active then. */
+  public void scheduleTask(long delayNanos, Runnable task) {
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (isActive()) {
+            task.run();
+          }
+        });
   }
 
   /** Returns that of the {@link StoreScheduler}; without a scheduler it shows no failures. */

@@ -25,9 +25,12 @@ public record StoreRequest(Method method, String name, ObjectKind kind) {
 
   /**
    * Returns whether the result overtakes the protocol thread's queued events. A peer handshake, and
-   * so the first ping of a connection, waits for the read of a peer key.
+   * so the first ping of a connection, waits for the read of a peer key, and a zonal slot can wait
+   * for the read of a marker.
    */
   public boolean hasUrgentCallback() {
-    return isCommit() || (method == Method.GET && kind == ObjectKind.PEER_KEY);
+    return isCommit()
+        || (method == Method.GET
+            && (kind == ObjectKind.PEER_KEY || kind == ObjectKind.ZONAL_MARKER));
   }
 }

@@ -59,6 +59,9 @@ final class Attachment {
   /** The first slot that a stored root of the log may need. */
   private long pinnedSlot;
 
+  /** For each zonal bucket, the lowest marker that a stored root of the log may name. */
+  private List<Long> pinnedMarkers;
+
   /** The last batch of the latest saved root that the holder has reported. */
   private long rootLastBatch;
 
@@ -71,7 +74,13 @@ final class Attachment {
   /** The reported root and the received batches have all batches up to this one. */
   private long lastReceivedBatch;
 
-  Attachment(AttachmentId id, long logId, long pinnedSlot, MemoryBudget.Reservation reservation) {
+  Attachment(
+      AttachmentId id,
+      long logId,
+      long pinnedSlot,
+      List<Long> pinnedMarkers,
+      MemoryBudget.Reservation reservation) {
+    this.pinnedMarkers = pinnedMarkers;
     this.id = id;
     this.logId = logId;
     this.pinnedSlot = pinnedSlot;
@@ -117,6 +126,7 @@ final class Attachment {
         isOpen(), "rule 16: attachment %d accepts an append in state %s", id.getNumber(), state);
     rootLastBatch = Math.max(rootLastBatch, append.getRootLastBatch());
     pinnedSlot = Math.max(pinnedSlot, append.getRootStartSlot());
+    pinnedMarkers = StreamFormat.mergeMarkers(pinnedMarkers, append.getRootMarkerNumbersList());
     lastReceivedBatch = Math.max(lastReceivedBatch, rootLastBatch);
     while (!batches.isEmpty() && batches.element().getNumber() <= rootLastBatch) {
       reservation.resize(reservation.getByteCount() - batches.remove().getSerializedSize());
@@ -193,6 +203,11 @@ final class Attachment {
 
   long getPinnedSlot() {
     return pinnedSlot;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} in a regional stream. */
+  long getPinnedMarker(int bucketIndex) {
+    return pinnedMarkers.isEmpty() ? Long.MAX_VALUE : pinnedMarkers.get(bucketIndex);
   }
 
   long getLastSavedBatch() {

@@ -1,8 +1,14 @@
 package io.orgledger.internal.stream;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.ZonalNames;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,9 +18,14 @@ import java.util.function.LongPredicate;
 
 /** Removes the segments that no root needs (rule 18), so that none can return (rule 21). */
 public final class SegmentCollector {
+  private static final Backoff DEFERRED_RETRY_NANOS =
+      new Backoff(SECONDS.toNanos(2), SECONDS.toNanos(60));
 
   private final StoreClient store;
   private final SlotStore slots;
+
+  /** The deferred logs for which an attempt of this instance is running. */
+  private final Set<Long> collectingLogIds = new HashSet<>();
 
   public SegmentCollector(StoreClient store) {
     this.store = store;
@@ -24,10 +35,80 @@ public final class SegmentCollector {
   /**
    * Deletes the segments of the retired or sealed log {@code logId}, and the runs whose id
    * satisfies {@code isGarbageRun}. Runs {@code onPinned} instead if a root may still need a
-   * segment.
+   * segment, or a zonal bucket fails.
    */
   public void deleteRetiredObjects(
       long logId, LongPredicate isGarbageRun, Runnable onDeleted, Runnable onPinned) {
+    deleteObjects(logId, isGarbageRun, onDeleted, onPinned, /* onUnreachable= */ onPinned);
+  }
+
+  /**
+   * Like {@link #deleteRetiredObjects} for all runs. If a zonal bucket fails, it defers the zonal
+   * segments and runs {@code onDeleted}, so that no log stays a member for as long as a zone is
+   * down. Erasures find such a log with {@link #collectDeferredLogs}.
+   */
+  public void deleteOrDeferObjects(long logId, Runnable onDeleted, Runnable onPinned) {
+    deleteObjects(
+        logId,
+        runId -> true,
+        onDeleted,
+        onPinned,
+        () ->
+            store.put(
+                ZonalNames.getUncollectedLogName(logId),
+                ByteString.EMPTY,
+                () -> {
+                  retryDeferredLog(logId, 0);
+                  onDeleted.run();
+                }));
+  }
+
+  private void retryDeferredLog(long logId, int failureCount) {
+    store.scheduleTask(
+        DEFERRED_RETRY_NANOS.getDelay(failureCount),
+        () -> collectDeferredLog(logId, () -> {}, () -> retryDeferredLog(logId, failureCount + 1)));
+  }
+
+  /**
+   * Reports the retired logs that may still have zonal segments (rule 32), and starts to collect
+   * them. A log is among them from before its member object is deleted.
+   */
+  public void collectDeferredLogs(Consumer<List<Long>> callback) {
+    String prefix = ZonalNames.UNCOLLECTED_LOG_PREFIX;
+    store.listAll(
+        prefix,
+        names -> {
+          List<Long> logIds = new ArrayList<>();
+          names.forEach(name -> ZonalNames.parseId(prefix, name).ifPresent(logIds::add));
+          for (long logId : logIds) {
+            if (collectingLogIds.add(logId)) {
+              Runnable onEnded = () -> collectingLogIds.remove(logId);
+              collectDeferredLog(logId, onEnded, onEnded);
+            }
+          }
+          callback.accept(logIds);
+        });
+  }
+
+  private void collectDeferredLog(long logId, Runnable onCollected, Runnable onFailed) {
+    store.listAll(
+        ObjectNames.getLogPrefix(logId),
+        names ->
+            deleteZonalObjects(
+                logId,
+                names,
+                () ->
+                    store.deleteAll(List.of(ZonalNames.getUncollectedLogName(logId)), onCollected),
+                onFailed,
+                onFailed));
+  }
+
+  private void deleteObjects(
+      long logId,
+      LongPredicate isGarbageRun,
+      Runnable onDeleted,
+      Runnable onPinned,
+      Runnable onUnreachable) {
     store.listAll(
         ObjectNames.getLogPrefix(logId),
         names ->
@@ -40,9 +121,41 @@ public final class SegmentCollector {
                       .filter(name -> name.startsWith(ObjectNames.getRunPrefix(logId)))
                       .filter(name -> ObjectNames.parseRunId(name).stream().allMatch(isGarbageRun))
                       .forEach(garbage::add);
-                  removeGarbage(garbage, onDeleted);
+                  removeGarbage(
+                      garbage,
+                      () -> deleteZonalObjects(logId, names, onDeleted, onPinned, onUnreachable));
                 },
                 onPinned));
+  }
+
+  private void deleteZonalObjects(
+      long logId,
+      List<String> names,
+      Runnable onDeleted,
+      Runnable onPinned,
+      Runnable onUnreachable) {
+    var garbage = new ZonalGarbage(store, logId, names, cause -> onUnreachable.run());
+    findZonalGarbage(logId, garbage, () -> garbage.removeObjects(onDeleted), onDeleted, onPinned);
+  }
+
+  /**
+   * Runs {@code onFound} once {@code garbage} may be removed, or {@code onEmpty} if it has nothing.
+   * The log {@code writerLogId} must have been sealed before this call.
+   */
+  public void findZonalGarbage(
+      long writerLogId,
+      ZonalGarbage garbage,
+      Runnable onFound,
+      Runnable onEmpty,
+      Runnable onPinned) {
+    garbage.listSlots(
+        hasObjects -> {
+          if (hasObjects) {
+            checkUnpinned(writerLogId, () -> garbage.selectSegments(onFound), onPinned);
+          } else {
+            onEmpty.run();
+          }
+        });
   }
 
   /**
@@ -70,6 +183,13 @@ public final class SegmentCollector {
       onGarbage.accept(slotNames);
       return;
     }
+    checkUnpinned(
+        writerLogId,
+        () -> slots.selectSegments(slotNames, new ArrayList<>(reservationNames), onGarbage),
+        onPinned);
+  }
+
+  private void checkUnpinned(long writerLogId, Runnable onUnpinned, Runnable onPinned) {
     store.listAll(
         ObjectNames.MEMBER_PREFIX,
         memberNames ->
@@ -79,7 +199,7 @@ public final class SegmentCollector {
                 new ArrayList<>(),
                 attachedMembers -> {
                   if (attachedMembers.isEmpty()) {
-                    slots.selectSegments(slotNames, new ArrayList<>(reservationNames), onGarbage);
+                    onUnpinned.run();
                   } else {
                     onPinned.run();
                   }

@@ -1,9 +1,12 @@
 package io.orgledger.internal.stream;
 
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * The empty objects that name the blocks of slots in which a put of one stream may still land (rule
@@ -12,22 +15,21 @@ import java.util.stream.LongStream;
 final class SlotReservations {
   private static final int BLOCK_SLOT_COUNT = ObjectNames.RESERVED_SLOT_COUNT;
 
-  private final long logId;
-  private final long streamNumber;
-  private final SlotStore slots;
+  private final SegmentSink sink;
+  private final StoreClient store;
   private final Consumer<Runnable> confirmLogOpen;
 
-  /** The blocks in {@code [firstBlock, endBlock)} are reserved. */
-  private long firstBlock;
+  /** The stored reservations. A zonal bucket that fails keeps single blocks for long. */
+  private final TreeMap<Long, String> namesByBlock = new TreeMap<>();
 
+  /** All earlier blocks are, or have been, reserved. */
   private long endBlock;
+
   private boolean reserving;
 
-  SlotReservations(
-      long logId, long streamNumber, SlotStore slots, Consumer<Runnable> confirmLogOpen) {
-    this.logId = logId;
-    this.streamNumber = streamNumber;
-    this.slots = slots;
+  SlotReservations(SegmentSink sink, StoreClient store, Consumer<Runnable> confirmLogOpen) {
+    this.sink = sink;
+    this.store = store;
     this.confirmLogOpen = confirmLogOpen;
   }
 
@@ -36,34 +38,36 @@ final class SlotReservations {
   }
 
   boolean isEmpty() {
-    return firstBlock == endBlock && !reserving;
+    return namesByBlock.isEmpty() && !reserving;
   }
 
-  /** Reserves the next block if fewer than half a block of slots follow {@code nextSlot}. */
+  /** Reserves the next block if too few reserved slots follow {@code nextSlot}. */
   void reserveAhead(long nextSlot, Runnable onReserved) {
-    if (reserving || isReserved(nextSlot + BLOCK_SLOT_COUNT / 2)) {
+    if (reserving || isReserved(nextSlot + sink.getTier().getReservationLead())) {
       return;
     }
     reserving = true;
-    slots.putReservation(
-        ObjectNames.getReservationName(logId, streamNumber, endBlock),
-        () ->
-            confirmLogOpen.accept(
-                () -> {
-                  reserving = false;
-                  endBlock++;
-                  onReserved.run();
-                }));
+    String name =
+        sink.putReservation(
+            endBlock,
+            () ->
+                confirmLogOpen.accept(
+                    () -> {
+                      reserving = false;
+                      endBlock++;
+                      onReserved.run();
+                    }));
+    namesByBlock.put(endBlock, name);
   }
 
-  /** Deletes the reservations of the blocks that end at or before {@code endSlot}. */
-  void releaseBlocks(long endSlot) {
-    long releasedEndBlock = Math.min(endBlock, endSlot / BLOCK_SLOT_COUNT);
-    List<String> names =
-        LongStream.range(firstBlock, releasedEndBlock)
-            .mapToObj(block -> ObjectNames.getReservationName(logId, streamNumber, block))
-            .toList();
-    firstBlock += names.size();
-    slots.deleteReservations(names);
+  /** Deletes the reservation of each block for whose first and end slot {@code isUsed} is false. */
+  void releaseBlocks(BiPredicate<Long, Long> isUsed) {
+    List<String> names = new ArrayList<>();
+    for (long block : List.copyOf(namesByBlock.headMap(endBlock).keySet())) {
+      if (!isUsed.test(block * BLOCK_SLOT_COUNT, (block + 1) * BLOCK_SLOT_COUNT)) {
+        names.add(namesByBlock.remove(block));
+      }
+    }
+    store.deleteGarbage(names);
   }
 }

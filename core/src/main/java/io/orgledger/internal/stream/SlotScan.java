@@ -1,6 +1,5 @@
 package io.orgledger.internal.stream;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -12,7 +11,6 @@ import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.HashSet;
 import java.util.List;
@@ -35,15 +33,13 @@ public final class SlotScan {
   /** More would save round trips, but the reads past the last segment cost a sealer its CPU. */
   private static final int MAX_PARALLEL_READ_COUNT = 2 * StreamFormat.WINDOW;
 
-  /** A seal waits for the slowest put of a whole window. */
-  private static final long TOMBSTONE_HEDGE_NANOS = MILLISECONDS.toNanos(60);
-
   /** A killed writer's last puts land after the listing, and each moves the end of the fence. */
   private static final int LATE_SEGMENT_COUNT = 4;
 
   private static final long LISTING_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final StoreClient store;
+  private final SlotSource source;
   private final boolean requiresListing;
   private final SharedSlotRequests requests;
   private final AttachmentId attachment;
@@ -51,6 +47,9 @@ public final class SlotScan {
   private final Set<Long> segmentSlots = new HashSet<>();
   private final TreeSet<Long> tombstoneSlots = new TreeSet<>();
   private final TreeMap<Long, StreamBatch> batches = new TreeMap<>();
+
+  /** For each segment with a part of the attachment, the last batch of that part. */
+  private final TreeMap<Long, Long> lastBatchesBySlot = new TreeMap<>();
 
   /** The first slot that is not known to hold, or to have held, a segment. */
   private long gapSlot;
@@ -66,8 +65,14 @@ public final class SlotScan {
    * the segments behind a whole window that was deleted from outside. That only delays a takeover,
    * which uses an open log once it has found the release of its round.
    */
-  SlotScan(StoreClient store, Root root, boolean requiresListing, SharedSlotRequests requests) {
+  SlotScan(
+      StoreClient store,
+      Root root,
+      SlotSource source,
+      boolean requiresListing,
+      SharedSlotRequests requests) {
     this.store = store;
+    this.source = source;
     this.requests = requests;
     this.requiresListing = requiresListing;
     attachment = root.getAttachment();
@@ -88,9 +93,9 @@ public final class SlotScan {
     Consumer<List<String>> onListed =
         names -> requestSlots(parseSlotNumbers(names), this::getSlot, callback, next);
     if (isRequired) {
-      store.listAll(getStreamPrefix(), onListed);
+      source.listSlots(store, getStreamPrefix(), onListed);
     } else {
-      store.listAllWithin(getStreamPrefix(), LISTING_TIMEOUT_NANOS, onListed, next);
+      source.listSlotsWithin(store, getStreamPrefix(), LISTING_TIMEOUT_NANOS, onListed, next);
     }
   }
 
@@ -116,7 +121,7 @@ public final class SlotScan {
     Runnable checkGap =
         () -> {
           long missingBatch = findFirstMissingBatch();
-          if (missingBatch > lastBatch) {
+          if (missingBatch > lastBatch || source.isLossDeclared()) {
             onIntact.run();
             return;
           }
@@ -126,11 +131,64 @@ public final class SlotScan {
                   "objects %s*: batch %d is stored, but the segment with batch %d is absent"
                       .formatted(getStreamPrefix(), lastBatch, missingBatch));
         };
-    if (findFirstMissingBatch() > lastBatch) {
+    if (findFirstMissingBatch() > lastBatch && !hasSkippedSlot()) {
       checkGap.run();
     } else {
       readListedSlots(/* isRequired= */ true, callback, checkGap);
     }
+  }
+
+  /**
+   * A listing is no snapshot, so it can show a segment and omit one from a window earlier. The next
+   * listing has that segment, unless it was deleted.
+   */
+  private boolean hasSkippedSlot() {
+    return segmentSlots.stream().filter(slot -> slot < gapSlot).count()
+        < gapSlot - root.getStartSlot();
+  }
+
+  /** Reports the batches up to the highest one, at most {@code lastBatch}, that is saved. */
+  private void reportSavedBatches(long lastBatch, Callback callback) {
+    if (lastBatch <= root.getLastBatch()) {
+      callback.onBatches().accept(List.of());
+      return;
+    }
+    List<String> names =
+        lastBatchesBySlot.entrySet().stream()
+            .filter(entry -> entry.getValue() >= lastBatch)
+            .map(entry -> getSlotName(entry.getKey()))
+            .toList();
+    source.checkAnySaved(
+        store,
+        names,
+        isSaved -> {
+          if (reportFailure(callback)) {
+            return;
+          }
+          if (isSaved) {
+            callback.onBatches().accept(List.copyOf(batches.headMap(lastBatch, true).values()));
+          } else {
+            long earlierBatch =
+                lastBatchesBySlot.values().stream()
+                    .filter(batch -> batch < lastBatch)
+                    .reduce(0L, Math::max);
+            reportSavedBatches(earlierBatch, callback);
+          }
+        });
+  }
+
+  /** A replaced root needs no batches: its seal is rejected, and its reader starts over. */
+  private boolean reportFailure(Callback callback) {
+    SlotSource.Failure failure = source.takeFailure();
+    if (failure == null) {
+      return false;
+    }
+    if (failure.damage() == null) {
+      callback.onBatches().accept(List.of());
+    } else {
+      callback.onDamage().accept(failure.damage());
+    }
+    return true;
   }
 
   private long findFirstMissingBatch() {
@@ -149,8 +207,8 @@ public final class SlotScan {
         () -> {
           long requiredEndSlot = gapSlot + StreamFormat.WINDOW;
           if (endSlot >= requiredEndSlot) {
-            List<StreamBatch> foundBatches = List.copyOf(batches.values());
-            checkForGap(callback, () -> callback.onBatches().accept(foundBatches));
+            long lastBatch = findFirstMissingBatch() - 1;
+            checkForGap(callback, () -> reportSavedBatches(lastBatch, callback));
           } else {
             readSlots(
                 endSlot,
@@ -175,7 +233,8 @@ public final class SlotScan {
    * window of needless ones, so it must not be repeated without bound.
    */
   void fenceUrgently(Callback callback) {
-    store.listAll(
+    source.listSlots(
+        store,
         getStreamPrefix(),
         names -> {
           Set<Long> listedSlots = new HashSet<>();
@@ -248,7 +307,7 @@ public final class SlotScan {
     pendingCount = 1;
     Runnable onResponse =
         () -> {
-          if (--pendingCount > 0) {
+          if (--pendingCount > 0 || reportFailure(callback)) {
             return;
           }
           if (damage != null) {
@@ -281,37 +340,15 @@ public final class SlotScan {
   private void getSlot(long slot, Consumer<@Nullable Found> callback) {
     String name = getSlotName(slot);
     requests.requestSlot(
-        name,
-        store,
-        (client, onFound) ->
-            client.get(
-                GetRequest.of(name),
-                result -> onFound.accept(result instanceof Found found ? found : null)),
-        callback);
+        name, store, (client, onFound) -> source.getSlot(client, name, onFound), callback);
   }
 
   private void putTombstone(long slot, boolean isDoubled, Consumer<@Nullable Found> callback) {
     String name = getSlotName(slot);
-    ByteString body = StreamFormat.encodeTombstone(name);
     requests.requestSlot(
         name,
         store,
-        (client, onFound) -> {
-          StoreClient.PendingSwap swap =
-              client.compareAndSwap(
-                  name,
-                  body,
-                  null,
-                  TOMBSTONE_HEDGE_NANOS,
-                  result ->
-                      onFound.accept(
-                          result instanceof StoreClient.Swapped swapped
-                              ? new Found(body, swapped.etag())
-                              : requireNonNull(((StoreClient.Superseded) result).current())));
-          if (isDoubled) {
-            swap.sendAttempt();
-          }
-        },
+        (client, onFound) -> source.putTombstone(client, name, isDoubled, onFound),
         callback);
   }
 
@@ -333,7 +370,10 @@ public final class SlotScan {
     tombstoneSlots.headSet(gapSlot).clear();
     for (SegmentPart part : slot.getPartsList()) {
       if (part.getAttachmentNumber() == attachment.getNumber()) {
-        part.getBatchesList().forEach(batch -> batches.put(batch.getNumber(), batch));
+        for (StreamBatch batch : part.getBatchesList()) {
+          batches.put(batch.getNumber(), batch);
+          lastBatchesBySlot.put(slotNumber, batch.getNumber());
+        }
       }
     }
   }

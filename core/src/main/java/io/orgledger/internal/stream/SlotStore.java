@@ -2,9 +2,7 @@ package io.orgledger.internal.stream;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Root;
-import io.orgledger.internal.proto.Slot;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -13,14 +11,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * The only code, with the {@link SlotScan} that it creates, that puts, reads or deletes a slot or a
- * reservation. Each slot is one object of the bucket, and so a linearizable register, which rules
- * 14, 16 and 21 assume.
+ * The slots of one bucket. With the {@link SlotScan} that it creates, it is the only code that
+ * puts, reads or deletes a slot. The bucket of a scan must be the regional one, also for a zonal
+ * stream.
  */
 public final class SlotStore {
   private final StoreClient store;
@@ -34,8 +31,8 @@ public final class SlotStore {
     SAVED,
     /** The slot holds a tombstone. */
     FENCED,
-    /** The store accepts no object of this size. An earlier attempt may still land. */
-    TOO_LARGE
+    /** The size is refused, or no quorum is awaited. An earlier attempt may still land. */
+    ABANDONED
   }
 
   /** An {@link #appendSegment} that may still be running. */
@@ -44,34 +41,31 @@ public final class SlotStore {
     boolean hasUnresolvedAttempt();
 
     /** Returns whether an attempt has had neither a response nor a timeout. */
-    default boolean hasPendingAttempt() {
-      return false;
-    }
+    boolean hasPendingAttempt();
+
+    /** Ends the put without a callback or a further attempt. */
+    void abandon();
   }
 
   public SlotStore(StoreClient store) {
     this.store = store;
   }
 
-  /** Creates the slot that {@code segment} names, unless it is occupied (rule 14). */
-  PendingAppend appendSegment(
-      Slot segment,
-      long hedgeDelayNanos,
-      BooleanSupplier mayHedge,
-      Consumer<AppendResult> callback) {
+  /** Creates the slot {@code name}, unless it is occupied (rule 14). */
+  PendingAppend appendSegment(String name, SegmentPut segment, Consumer<AppendResult> callback) {
     StoreClient.PendingSwap swap =
         store.compareAndSwap(
-            segment.getName(),
-            ObjectFormat.SLOT.encode(segment, store.getFeatureLevel()),
+            name,
+            segment.body(),
             null,
-            hedgeDelayNanos,
+            segment.hedgeDelayNanos(),
             result ->
                 callback.accept(
                     result instanceof StoreClient.Swapped
                         ? AppendResult.SAVED
                         : AppendResult.FENCED));
-    swap.restrictHedges(mayHedge);
-    swap.abandonIfTooLarge(() -> callback.accept(AppendResult.TOO_LARGE));
+    swap.restrictHedges(segment.mayHedge());
+    swap.abandonIfTooLarge(() -> callback.accept(AppendResult.ABANDONED));
     return new PendingAppend() {
       @Override
       public boolean hasUnresolvedAttempt() {
@@ -82,6 +76,11 @@ public final class SlotStore {
       public boolean hasPendingAttempt() {
         return swap.hasPendingAttempt();
       }
+
+      @Override
+      public void abandon() {
+        swap.abandon();
+      }
     };
   }
 
@@ -90,7 +89,17 @@ public final class SlotStore {
    */
   SlotScan createScan(Root root, boolean requiresListing) {
     return new SlotScan(
-        store, root, requiresListing, new SharedSlotRequests(/* retainsContents= */ false));
+        store,
+        root,
+        createSource(root, /* isFence= */ false),
+        requiresListing,
+        new SharedSlotRequests(/* retainsContents= */ false));
+  }
+
+  private static SlotSource createSource(Root root, boolean isFence) {
+    return root.getAttachment().getZonalSetId() == 0
+        ? new RegionalSlots()
+        : new QuorumSlots(root, isFence);
   }
 
   /**
@@ -109,7 +118,8 @@ public final class SlotStore {
 
   void fenceSlots(
       Root root, boolean isUrgent, SharedSlotRequests requests, SlotScan.Callback callback) {
-    SlotScan scan = new SlotScan(store, root, /* requiresListing= */ true, requests);
+    SlotSource source = createSource(root, /* isFence= */ true);
+    SlotScan scan = new SlotScan(store, root, source, /* requiresListing= */ true, requests);
     if (isUrgent) {
       scan.fenceUrgently(callback);
     } else {
@@ -173,10 +183,6 @@ public final class SlotStore {
 
   void putReservation(String name, Runnable onStored) {
     store.put(name, ByteString.EMPTY, onStored);
-  }
-
-  void deleteReservations(List<String> names) {
-    store.deleteGarbage(names);
   }
 
   private List<String> omitTombstones(List<String> slotNames) {

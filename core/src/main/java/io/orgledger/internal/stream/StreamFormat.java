@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of a stream, and the way in which its batches continue a root. */
@@ -56,6 +57,16 @@ public final class StreamFormat {
       }
     }
     return extended.clearRuns().addAllRuns(runs.values()).build();
+  }
+
+  /** Returns the later marker of each bucket. An empty list has none. */
+  static List<Long> mergeMarkers(List<Long> known, List<Long> reported) {
+    if (known.size() != reported.size() || known.equals(reported)) {
+      return known.isEmpty() ? reported : known;
+    }
+    return IntStream.range(0, known.size())
+        .mapToObj(index -> Math.max(known.get(index), reported.get(index)))
+        .toList();
   }
 
   /**

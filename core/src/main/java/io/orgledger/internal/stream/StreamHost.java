@@ -2,7 +2,6 @@ package io.orgledger.internal.stream;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
@@ -13,8 +12,8 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AttachRequest;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.WriterStatus;
+import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.FeatureLevel;
-import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayList;
@@ -31,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class StreamHost {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A put that the network duplicates can recreate a deleted slot, so a listing follows. */
-  private static final long SWEEP_DELAY_NANOS = SECONDS.toNanos(10);
-
   /**
    * While deletions are denied, the log writes no stream, and retries them once a minute or for a
    * purge.
@@ -49,7 +45,8 @@ final class StreamHost {
   private final MemoryBudget.Account account;
   private final Metrics metrics;
   private final Consumer<Runnable> confirmLogOpen;
-  private final SlotStore backgroundSlots;
+  private final SlotSweeper sweeper;
+  private final @Nullable ZonalTier zonal;
   private final WriterAnnouncer announcer;
   private final BacklogMonitor backlog;
   private final TreeMap<Long, StreamWriter> streams = new TreeMap<>();
@@ -57,7 +54,6 @@ final class StreamHost {
   private long lastStreamNumber;
   private long groupStartMillis;
   private long tickCount;
-  private boolean sweepScheduled;
 
   /** A purge, with one condition for each stream that may still have an earlier batch. */
   private record Purge(List<BooleanSupplier> conditions, Runnable onPurged) {}
@@ -78,8 +74,11 @@ final class StreamHost {
     this.metrics = metrics;
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
-    backgroundSlots =
-        new SlotStore(stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
+    sweeper =
+        new SlotSweeper(logId, stores.createClient(StoreScheduler.Priority.BACKGROUND, lifetime));
+    ZonalSet set = store.getZonalSet();
+    zonal =
+        set == null ? null : new ZonalTier(logId, scheduler, store, set, metrics, this::checkTier);
     account = memory.getAccount("stream_batches", MemoryBudget.Priority.BACKGROUND);
     backlog = new BacklogMonitor(scheduler, () -> !getOpenAttachments().isEmpty());
     announcer = new WriterAnnouncer(scheduler, peers, this::describeStatus);
@@ -112,6 +111,7 @@ final class StreamHost {
               ++lastStreamNumber,
               scheduler,
               store,
+              createSink(lastStreamNumber),
               confirmLogOpen,
               peers,
               settings,
@@ -119,6 +119,24 @@ final class StreamHost {
       streams.put(lastStreamNumber, stream);
     }
     return stream.grantAttachment(request, account.createReservation());
+  }
+
+  private SegmentSink createSink(long streamNumber) {
+    return zonal != null && zonal.isUsable()
+        ? zonal.createSink(streamNumber)
+        : new RegionalSink(logId, streamNumber, new SlotStore(store), sweeper);
+  }
+
+  /** Ends the latest stream if the next one would have a faster tier, or more buckets. */
+  private void checkTier() {
+    StreamWriter stream = streams.get(lastStreamNumber);
+    if (stream == null || zonal == null) {
+      return;
+    }
+    stream.checkSink();
+    if (stream.getTier() == StreamTier.REGIONAL && zonal.isUsable()) {
+      stream.endStream();
+    }
   }
 
   @Nullable StreamWriter findStream(long streamNumber) {
@@ -200,6 +218,7 @@ final class StreamHost {
     if (!mayGrant(getMemberState()) && getMemberState() != Member.State.DRAINING) {
       endStreams();
     }
+    checkTier();
     shedLoad();
     if (!getOpenAttachments().isEmpty()
         && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
@@ -209,12 +228,24 @@ final class StreamHost {
     boolean retriesDeletions = !purges.isEmpty() || ++tickCount % DENIED_DELETION_RETRY_TICKS == 0;
     for (StreamWriter stream : streams.values()) {
       stream.expirePins();
-      if ((retriesDeletions || !stream.isDeletionDenied()) && stream.deleteUnpinnedSegments()) {
-        scheduleSweep();
-      }
+      stream.deleteUnpinnedSegments(retriesDeletions);
     }
     streams.values().removeIf(StreamWriter::tryFinishCollection);
+    if (zonal != null) {
+      zonal.runTick(hasZonalWork(), this::getPinnedMarker);
+    }
     finishPurges();
+  }
+
+  /** A purge must notice a bucket that fails, so that an operator's statement can end its wait. */
+  private boolean hasZonalWork() {
+    return !getOpenAttachments().isEmpty() || !purges.isEmpty();
+  }
+
+  private long getPinnedMarker(int bucketIndex) {
+    return streams.values().stream()
+        .mapToLong(stream -> stream.getPinnedMarker(bucketIndex))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Purges that end in one tick share a listing. */
@@ -223,7 +254,8 @@ final class StreamHost {
     List<Purge> finished = purges.stream().filter(purge -> purge.conditions().isEmpty()).toList();
     if (!finished.isEmpty()) {
       purges.removeIf(purge -> purge.conditions().isEmpty());
-      sweepSlots(() -> finished.forEach(purge -> purge.onPurged().run()));
+      Runnable onSwept = () -> finished.forEach(purge -> purge.onPurged().run());
+      sweeper.sweepSlots(zonal == null ? onSwept : () -> zonal.sweepSlots(onSwept));
     }
   }
 
@@ -241,46 +273,5 @@ final class StreamHost {
         requireNonNull(streams.get(lastStreamNumber)).closeAttachment(attachment.id);
       }
     }
-  }
-
-  private void scheduleSweep() {
-    if (!sweepScheduled) {
-      sweepScheduled = true;
-      scheduler.schedule(
-          SWEEP_DELAY_NANOS,
-          () ->
-              backgroundSlots.sweepSlots(
-                  logId,
-                  this::isGarbage,
-                  () -> sweepScheduled = false,
-                  () -> {
-                    sweepScheduled = false;
-                    scheduleSweep();
-                  }));
-    }
-  }
-
-  /**
-   * Deletes the segments that duplicated puts have recreated. While the listing is denied, {@code
-   * onEnded} runs regardless, and the sweep repeats until the listing is allowed.
-   */
-  private void sweepSlots(Runnable onEnded) {
-    backgroundSlots.sweepSlots(
-        logId,
-        this::isGarbage,
-        onEnded,
-        () -> {
-          scheduleSweep();
-          onEnded.run();
-        });
-  }
-
-  private boolean isGarbage(String name) {
-    ObjectNames.SlotName slot = ObjectNames.parseSlotName(name);
-    if (slot == null) {
-      return false;
-    }
-    StreamWriter stream = streams.get(slot.streamNumber());
-    return stream == null || stream.hasRemovedSegment(slot.slotNumber());
   }
 }

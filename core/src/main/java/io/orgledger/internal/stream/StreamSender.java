@@ -128,6 +128,9 @@ public final class StreamSender {
   /** The highest next slot that the writer has reported for {@link #attachment}. */
   private long reportedNextSlot;
 
+  /** The latest markers that the writer has reported for {@link #attachment} (rule 28). */
+  private List<Long> reportedMarkers = List.of();
+
   /** The encoded size of {@link #batches}. */
   private long retainedBytes;
 
@@ -252,6 +255,7 @@ public final class StreamSender {
     root.setLastBatch(lastBatch);
     if (hasAttachment()) {
       root.setAttachment(attachment).setStartSlot(reportedNextSlot);
+      root.addAllMarkerNumbers(reportedMarkers);
     }
     builtAttachment = root.getAttachment();
     checkInvariant(
@@ -315,6 +319,7 @@ public final class StreamSender {
         StreamAppend.newBuilder()
             .setRootLastBatch(savedRoot.getLastBatch())
             .setRootStartSlot(savedRoot.getStartSlot())
+            .addAllRootMarkerNumbers(savedRoot.getMarkerNumbersList())
             .setWritesPerSecond(planner.getWritesPerSecond());
     for (StreamBatch batch : batches) {
       if (batch.getNumber() > sendCursor) {
@@ -395,6 +400,7 @@ public final class StreamSender {
       previousAttachment = attachment;
       attachment = reply.getAttachment();
       reportedNextSlot = 0;
+      reportedMarkers = List.of();
       lastBatchNanos = scheduler.getNanos();
       setState(State.GRANTED);
       receiveProgress(attachment, reply.getAttachReply().getProgress());
@@ -413,6 +419,7 @@ public final class StreamSender {
     boolean savesBatch = progress.getSavedBatch() > lastSavedBatch;
     if (isCurrent) {
       reportedNextSlot = Math.max(reportedNextSlot, progress.getNextSlot());
+      reportedMarkers = StreamFormat.mergeMarkers(reportedMarkers, progress.getMarkerNumbersList());
       putIntervalNanos =
           progress.getPutIntervalNanos() > 0
               ? progress.getPutIntervalNanos()

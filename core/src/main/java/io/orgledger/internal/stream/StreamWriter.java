@@ -14,17 +14,16 @@ import io.orgledger.internal.proto.StreamAppend;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.StreamProgress;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +31,14 @@ import org.jspecify.annotations.Nullable;
  * 18).
  *
  * <ul>
- *   <li>OPEN to ENDED: a slot holds a tombstone, a segment is too large, a deletion is denied, or
+ *   <li>OPEN to ENDED: a slot holds a tombstone, a segment is too large, the sink is not intact, or
  *       the host ends the stream. An ended stream grants no attachment and starts no slot, but
  *       still answers closes.
  *   <li>ENDED to COLLECTED: no pin, segment or reservation is left.
  * </ul>
  *
- * <p>A slot below {@code nextSlot} moves from {@code slotsInFlight} through {@code confirmedSlots}
- * to {@code removingSlots}, and is in at most one of them. Every slot in flight is at least {@code
- * nextSlot - WINDOW}, and every slot that is removed is below every pin.
+ * <p>Every slot in flight is at least {@code nextSlot - WINDOW}, and every slot that is removed is
+ * below every pin.
  */
 final class StreamWriter {
   /** Beyond this, repeating the unconfirmed batches would keep a saturated store saturated. */
@@ -72,7 +70,7 @@ final class StreamWriter {
   private final long streamNumber;
   private final Scheduler scheduler;
   private final StoreClient store;
-  private final SlotStore slots;
+  private final SegmentSink sink;
   private final SlotReservations reservations;
   private final SegmentPacer pacer;
   private final StreamPeers peers;
@@ -86,28 +84,15 @@ final class StreamWriter {
   /** The slots whose put has no outcome yet. */
   private final TreeSet<Long> slotsInFlight = new TreeSet<>();
 
-  /**
-   * The slots that are known to hold this writer's segments, and those whose segments were refused,
-   * until their removal starts.
-   */
-  private final TreeSet<Long> confirmedSlots = new TreeSet<>();
-
-  /** The slots whose deletion or tombstone is in flight. */
-  private final TreeSet<Long> removingSlots = new TreeSet<>();
-
-  /** The puts of which an attempt could recreate its slot after a deletion (rule 21). */
-  private final Map<Long, SlotStore.PendingAppend> unresolvedPuts = new HashMap<>();
-
   private long nextAttachmentNumber = 1;
 
   /** The slot of the next segment. Every earlier slot has had a put. */
   private long nextSlot;
 
-  /** The lowest slot whose put has met a tombstone. */
-  private long firstTombstoneSlot = Long.MAX_VALUE;
+  /** The lowest slot whose put has met a tombstone, or was abandoned. */
+  private long firstUnsavedSlot = Long.MAX_VALUE;
 
   private Scheduler.@Nullable Cancellable putTimer;
-  private boolean deletionDenied;
   private State state = State.OPEN;
 
   StreamWriter(
@@ -115,6 +100,7 @@ final class StreamWriter {
       long streamNumber,
       Scheduler scheduler,
       StoreClient store,
+      SegmentSink sink,
       Consumer<Runnable> confirmLogOpen,
       StreamPeers peers,
       StreamSettings settings,
@@ -126,11 +112,26 @@ final class StreamWriter {
     this.peers = peers;
     this.settings = settings;
     segmentCount = metrics.getCounter("stream_segments_total");
-    clock = new SlotClock(settings.putIntervalNanos(), scheduler.getNanos());
-    pacer = new SegmentPacer(settings.lateNanos(), scheduler.getNanos());
-    slots = new SlotStore(store);
-    reservations = new SlotReservations(logId, streamNumber, slots, confirmLogOpen);
-    reservations.reserveAhead(nextSlot, this::schedulePut);
+    clock = new SlotClock(sink.getTier().getPutIntervalNanos(settings), scheduler.getNanos());
+    pacer = new SegmentPacer(sink.getTier().getMinHedgeDelayNanos(settings), scheduler.getNanos());
+    this.sink = sink;
+    reservations = new SlotReservations(sink, store, confirmLogOpen);
+    reserveSlots();
+  }
+
+  private void reserveSlots() {
+    reservations.reserveAhead(
+        nextSlot,
+        () -> {
+          schedulePut();
+          if (!hasEnded()) {
+            reserveSlots();
+          }
+        });
+  }
+
+  StreamTier getTier() {
+    return sink.getTier();
   }
 
   /** Returns the reply that grants a new attachment, whose pin is the next slot (rule 13). */
@@ -146,8 +147,10 @@ final class StreamWriter {
             .setWriterLogId(logId)
             .setStreamNumber(streamNumber)
             .setNumber(nextAttachmentNumber++)
+            .setZonalSetId(sink.getZonalSetId())
             .build();
-    Attachment attachment = new Attachment(id, request.getLogId(), nextSlot, reservation);
+    Attachment attachment =
+        new Attachment(id, request.getLogId(), nextSlot, sink.getMarkerNumbers(), reservation);
     attachment.writesPerSecond = request.getWritesPerSecond();
     attachment.lastMessageNanos = scheduler.getNanos();
     attachments.put(id.getNumber(), attachment);
@@ -229,6 +232,13 @@ final class StreamWriter {
     state = nextState;
   }
 
+  /** Ends the stream if its buckets have lost data or fail. */
+  void checkSink() {
+    if (!sink.isIntact()) {
+      endStream();
+    }
+  }
+
   void releaseMemory() {
     attachments.values().forEach(Attachment::releaseMemory);
   }
@@ -241,21 +251,18 @@ final class StreamWriter {
   boolean tryFinishCollection() {
     if (state == State.ENDED
         && attachments.isEmpty()
-        && slotsInFlight.isEmpty()
-        && confirmedSlots.isEmpty()
-        && reservations.isEmpty()
-        && removingSlots.isEmpty()) {
+        && !hasSegmentIn(0, nextSlot)
+        && reservations.isEmpty()) {
       setState(State.COLLECTED);
+      sink.getBuckets().forEach(StoredSegments::finishCollection);
     }
     return state == State.COLLECTED;
   }
 
-  /** Returns whether this writer's segment in {@code slot} has been deleted or overwritten. */
-  boolean hasRemovedSegment(long slot) {
-    return slot < Math.min(nextSlot, firstTombstoneSlot)
-        && !slotsInFlight.contains(slot)
-        && !confirmedSlots.contains(slot)
-        && !removingSlots.contains(slot);
+  /** Returns whether a slot in {@code [firstSlot, endSlot)} has, or may get, a segment. */
+  private boolean hasSegmentIn(long firstSlot, long endSlot) {
+    return !slotsInFlight.subSet(firstSlot, endSlot).isEmpty()
+        || sink.getBuckets().stream().anyMatch(bucket -> bucket.hasSlotIn(firstSlot, endSlot));
   }
 
   /**
@@ -287,9 +294,7 @@ final class StreamWriter {
             attachment -> !attachment.isOpen() || attachment.getPinnedSlot() > callSlot);
         endSlot = nextSlot;
       }
-      return awaitedAttachments.isEmpty()
-          && Stream.of(slotsInFlight, confirmedSlots, removingSlots)
-              .allMatch(slotNumbers -> slotNumbers.lower(endSlot) == null);
+      return awaitedAttachments.isEmpty() && !hasSegmentIn(0, endSlot);
     }
   }
 
@@ -341,17 +346,13 @@ final class StreamWriter {
     }
     Slot segment = builder.build();
     slotsInFlight.add(slot);
-    reservations.reserveAhead(nextSlot, this::schedulePut);
-    unresolvedPuts
-        .entrySet()
-        .removeIf(
-            put -> !slotsInFlight.contains(put.getKey()) && !put.getValue().hasUnresolvedAttempt());
-    unresolvedPuts.put(slot, sendSegment(slot, segment));
+    reserveSlots();
+    sendSegment(slot, segment);
   }
 
   private void checkSlotStart(long slot) {
     long firstUnconfirmedSlot =
-        Math.min(firstTombstoneSlot, slotsInFlight.isEmpty() ? slot : slotsInFlight.first());
+        Math.min(firstUnsavedSlot, slotsInFlight.isEmpty() ? slot : slotsInFlight.first());
     checkInvariant(
         state == State.OPEN && slot - firstUnconfirmedSlot < StreamFormat.WINDOW,
         "rule 14: stream %d starts slot %d in state %s, while slot %d is unconfirmed",
@@ -366,39 +367,31 @@ final class StreamWriter {
         slot);
   }
 
-  private SlotStore.PendingAppend sendSegment(long slot, Slot segment) {
-    return slots.appendSegment(
-        segment,
-        pacer.getHedgeDelayNanos(),
-        () -> pacer.mayHedge(slot),
+  /**
+   * A refused segment ends the stream, which splits it: each holder saves its own batches in its
+   * root. The slot may not get other bytes (rule 10), so it gets a tombstone once it is unpinned.
+   */
+  private void sendSegment(long slot, Slot segment) {
+    sink.appendSegment(
+        new SegmentPut(
+            slot,
+            ObjectFormat.SLOT.encode(segment, store.getFeatureLevel()),
+            pacer.getHedgeDelayNanos(),
+            () -> pacer.mayHedge(slot)),
         result -> {
           slotsInFlight.remove(slot);
           if (result == SlotStore.AppendResult.SAVED) {
             confirmSegment(slot, segment);
-          } else if (result == SlotStore.AppendResult.TOO_LARGE) {
-            abandonSlot(slot);
           } else {
-            firstTombstoneSlot = Math.min(firstTombstoneSlot, slot);
+            firstUnsavedSlot = Math.min(firstUnsavedSlot, slot);
             endStream();
           }
         });
   }
 
-  /**
-   * Ends the stream, which splits the refused segment: each holder saves its own batches in its
-   * root. The slot may not get other bytes (rule 10), so it gets a tombstone once it is below every
-   * pin.
-   */
-  private void abandonSlot(long slot) {
-    endStream();
-    unresolvedPuts.put(slot, () -> true);
-    confirmedSlots.add(slot);
-  }
-
   private void confirmSegment(long slot, Slot segment) {
     segmentCount.increment();
     pacer.recordConfirmation(slot, scheduler.getNanos());
-    confirmedSlots.add(slot);
     for (SegmentPart part : segment.getPartsList()) {
       Attachment attachment = attachments.get(part.getAttachmentNumber());
       long lastBatch = part.getBatches(part.getBatchesCount() - 1).getNumber();
@@ -426,6 +419,7 @@ final class StreamWriter {
         .setNextPutDelayNanos(clock.getTickDelayNanos(scheduler.getNanos()))
         .setPutIntervalNanos(intervalNanos == settings.putIntervalNanos() ? 0 : intervalNanos)
         .setClosed(!attachment.isOpen())
+        .addAllMarkerNumbers(sink.getMarkerNumbers())
         .build();
   }
 
@@ -461,71 +455,38 @@ final class StreamWriter {
   }
 
   /**
-   * Starts to remove the confirmed segments below every pin, and the unused reservations. Returns
-   * whether there are such segments.
+   * Starts to remove the segments below every pin, and the unused reservations. A bucket that has
+   * denied a deletion is omitted unless {@code retriesDenied}.
    */
-  boolean deleteUnpinnedSegments() {
-    if (!removingSlots.isEmpty()) {
-      return false;
+  void deleteUnpinnedSegments(boolean retriesDenied) {
+    if (hasEnded() && attachments.isEmpty()) {
+      sink.abandonAppends();
     }
     reservations.releaseBlocks(
-        Stream.concat(slotsInFlight.stream(), confirmedSlots.stream())
-            .reduce(hasEnded() ? Long.MAX_VALUE : nextSlot, Math::min));
+        (firstSlot, endSlot) ->
+            (!hasEnded() && endSlot > nextSlot) || hasSegmentIn(firstSlot, endSlot));
     long endSlot =
         attachments.values().stream().mapToLong(Attachment::getPinnedSlot).min().orElse(nextSlot);
-    // The response to a straggler that a hedge has overtaken saves a permanent tombstone.
-    List<Long> unpinnedSlots =
-        confirmedSlots.headSet(endSlot).stream().filter(slot -> !hasPendingAttempt(slot)).toList();
-    if (unpinnedSlots.isEmpty()) {
-      return false;
+    for (StoredSegments bucket : sink.getBuckets()) {
+      if (retriesDenied || !bucket.isDeletionDenied()) {
+        bucket.removeSegments(endSlot, this::isRemovable, this::checkSink);
+      }
     }
-    List<Long> deletedSlots = new ArrayList<>();
-    List<Long> fencedSlots = new ArrayList<>();
-    for (long slot : unpinnedSlots) {
-      checkRemoval(slot);
-      SlotStore.PendingAppend put = unresolvedPuts.remove(slot);
-      (put != null && put.hasUnresolvedAttempt() ? fencedSlots : deletedSlots).add(slot);
-    }
-    removingSlots.addAll(unpinnedSlots);
-    unpinnedSlots.forEach(confirmedSlots::remove);
-    slots.deleteSlotsUnlessDenied(
-        toSlotNames(deletedSlots),
-        toSlotNames(fencedSlots),
-        () -> {
-          removingSlots.clear();
-          deletionDenied = false;
-        },
-        () -> {
-          removingSlots.clear();
-          confirmedSlots.addAll(deletedSlots);
-          deletionDenied = true;
-          endStream();
-        });
-    return true;
   }
 
-  private boolean hasPendingAttempt(long slot) {
-    SlotStore.PendingAppend put = unresolvedPuts.get(slot);
-    return put != null && put.hasPendingAttempt();
-  }
-
-  /** Returns whether the latest deletion had a permanent error, which has ended the stream. */
+  /** See {@link SegmentSink#isDeletionDenied}. */
   boolean isDeletionDenied() {
-    return deletionDenied;
+    return sink.isDeletionDenied();
   }
 
-  private List<String> toSlotNames(List<Long> slotNumbers) {
-    return slotNumbers.stream()
-        .map(slot -> ObjectNames.getSlotName(logId, streamNumber, slot))
-        .toList();
+  /** Returns the lowest marker of a zonal bucket that a stored root may name. */
+  long getPinnedMarker(int bucketIndex) {
+    return attachments.values().stream()
+        .mapToLong(attachment -> attachment.getPinnedMarker(bucketIndex))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
-  private void checkRemoval(long slot) {
-    checkInvariant(
-        !slotsInFlight.contains(slot) && slot != firstTombstoneSlot,
-        "rule 18: stream %d removes slot %d, which holds no confirmed segment",
-        streamNumber,
-        slot);
+  private boolean isRemovable(long slot) {
     for (Attachment attachment : attachments.values()) {
       checkInvariant(
           slot < attachment.getPinnedSlot(),
@@ -535,5 +496,6 @@ final class StreamWriter {
           attachment.id.getNumber(),
           attachment.getPinnedSlot());
     }
+    return !slotsInFlight.contains(slot);
   }
 }

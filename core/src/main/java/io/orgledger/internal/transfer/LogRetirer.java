@@ -94,9 +94,8 @@ final class LogRetirer {
 
   private void deleteObjects(long logId) {
     new SegmentCollector(store)
-        .deleteRetiredObjects(
+        .deleteOrDeferObjects(
             logId,
-            runId -> true,
             () -> sweeper.addLog(logId, () -> reportRetired(logId)),
             () -> scheduler.schedule(PINNED_RETRY_NANOS, () -> deleteObjects(logId)));
   }

@@ -41,13 +41,17 @@ class StreamWriterTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final TreeMap<String, Found> objects = new TreeMap<>();
+  private final StoreClient store =
+      new StoreClient(
+          new InMemoryObjectStore(objects, scheduler::execute, 1000), scheduler, () -> true);
   private final StreamWriter writer =
       new StreamWriter(
           WRITER_LOG_ID,
           /* streamNumber= */ 1,
           scheduler,
-          new StoreClient(
-              new InMemoryObjectStore(objects, scheduler::execute, 1000), scheduler, () -> true),
+          store,
+          new RegionalSink(
+              WRITER_LOG_ID, 1, new SlotStore(store), new SlotSweeper(WRITER_LOG_ID, store)),
           /* confirmLogOpen= */ Runnable::run,
           new SilentPeers(),
           StreamSettings.forZone(""),
@@ -90,7 +94,7 @@ class StreamWriterTest {
             .addBatches(StreamBatch.newBuilder().setNumber(number))
             .build());
     scheduler.runFor(Duration.ofMillis(50));
-    writer.deleteUnpinnedSegments();
+    writer.deleteUnpinnedSegments(/* retriesDenied= */ false);
     scheduler.runFor(Duration.ofMillis(50));
   }
 

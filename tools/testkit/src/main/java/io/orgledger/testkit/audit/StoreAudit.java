@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class StoreAudit {
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
   private final StreamAudit streams = new StreamAudit();
+  private final QuorumAudit quorum = new QuorumAudit();
 
   /** The roots as they are stored. {@link #logs} has them with their batches from streams. */
   private final Map<Long, Root> storedRoots = new TreeMap<>();
@@ -154,6 +156,48 @@ public final class StoreAudit {
     } catch (CorruptObjectException | InvalidProtocolBufferException e) {
       throw new Violation("a put of " + name + " wrote a damaged object: " + e.getMessage());
     }
+  }
+
+  /** Audits a put that the zonal bucket {@code bucketIndex}, below 32, has accepted. */
+  public void auditZonalPut(int bucketIndex, String name, @Nullable Found previous, Found current) {
+    if (!ObjectNames.isSlotName(name)) {
+      return;
+    }
+    try {
+      if (previous != null && !previous.body().equals(current.body())) {
+        check(
+            QuorumAudit.isTombstone(name, current.body()),
+            "rule 29: a segment overwrites %s in bucket %d",
+            name,
+            bucketIndex);
+        auditZonalDeletion(bucketIndex, "a tombstone", name);
+      }
+      if (quorum.auditPut(bucketIndex, name, current.body())) {
+        for (SegmentPart part : streams.auditPut(name, current.body())) {
+          auditSegmentPart(name, part);
+        }
+      }
+    } catch (CorruptObjectException | InvalidProtocolBufferException e) {
+      throw new Violation("a put of " + name + " wrote a damaged object: " + e.getMessage());
+    }
+  }
+
+  public void auditZonalDeletion(int bucketIndex, String clientAddress, String name) {
+    if (ObjectNames.isSlotName(name)) {
+      quorum.auditDeletion(bucketIndex, clientAddress, name);
+      streams.recordDeletion(name);
+      storedRoots.values().forEach(streams::extendRoot);
+    }
+  }
+
+  /** Returns the zonal segments that have landed, until their removal begins. */
+  public NavigableMap<String, Found> getLandedZonalSegments() {
+    return Collections.unmodifiableNavigableMap(quorum.landedSegments);
+  }
+
+  /** Records that a zonal bucket has lost its markers, and with them its tombstones. */
+  public void auditZonalLoss(int bucketIndex) {
+    quorum.auditLoss(bucketIndex);
   }
 
   private void auditMarker(String name) {

@@ -73,12 +73,20 @@ final class StreamAudit {
         "rule 18: %s deleted the tombstone %s",
         clientAddress,
         name);
+    recordDeletion(name);
+  }
+
+  /** Records that a copy of the segment {@code name} is gone. */
+  void recordDeletion(String name) {
+    ObjectNames.SlotName slotName = requireNonNull(ObjectNames.parseSlotName(name));
+    AuditedStream stream = getStream(getAttachmentId(slotName, 0));
     stream.highestDeletedSlot = Math.max(stream.highestDeletedSlot, slotName.slotNumber());
   }
 
   /** Returns the stored {@code root} with the later batches in the slots from its start slot on. */
   Root extendRoot(Root root) {
-    TreeMap<Long, StoredBatch> stored = batches.get(root.getAttachment());
+    AttachmentId attachment = root.getAttachment().toBuilder().clearZonalSetId().build();
+    TreeMap<Long, StoredBatch> stored = batches.get(attachment);
     if (stored == null) {
       return root;
     }
@@ -94,8 +102,7 @@ final class StreamAudit {
             .addAllRuns(batch.getRunsList());
       }
     }
-    long deletedSlot =
-        getStream(root.getAttachment().toBuilder().clearNumber().build()).highestDeletedSlot;
+    long deletedSlot = getStream(attachment.toBuilder().clearNumber().build()).highestDeletedSlot;
     check(
         extended.getLastBatch() == root.getLastBatch() || deletedSlot < root.getStartSlot(),
         "rule 18: log %016x continues from slot %d, but slot %d is deleted",

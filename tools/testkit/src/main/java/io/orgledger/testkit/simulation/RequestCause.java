@@ -7,6 +7,7 @@ public enum RequestCause {
   /** Slots of a commit stream: segments, tombstones and their listings. */
   SEGMENTS(false),
   SLOT_RESERVATIONS(false),
+  ZONAL_MARKERS(false),
   /** Roots of an attached log that follow the previous root by the root interval. */
   PERIODIC_ROOTS(false),
   /** Roots that save writes in place of a stream, change an attachment, or seal a log. */

@@ -55,7 +55,8 @@ public final class SimulatedProcess implements Scheduler {
     this.random = random;
     // System.nanoTime has an arbitrary origin, which may be negative.
     nanosOrigin = random.nextLong(-(1L << 50), 1L << 50);
-    store = world.getFeatureLevels().wrapStore(world.getStore().createClient(this));
+    store =
+        world.getFeatureLevels().wrapStore(world.getZones().createClient(world.getStore(), this));
     endpoint = world.getNetwork().createEndpoint(this);
   }
 

@@ -5,6 +5,7 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LimitEnforcer;
 import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Absent;
@@ -15,6 +16,7 @@ import io.orgledger.internal.store.ShardPlacement;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -40,6 +42,9 @@ public final class SimulatedStore {
     void onPutAccepted(StoreRequest request, @Nullable Found previous, Found current);
 
     default void onDeleted(String clientAddress, String name) {}
+
+    /** Follows {@link #restoreObjects}. */
+    default void onRestored() {}
   }
 
   private record Rule(Predicate<StoreRequest> filter, StoreFault fault, Duration delay) {}
@@ -69,6 +74,8 @@ public final class SimulatedStore {
   private Function<StoreRequest, StoreFault> faultSelector = request -> StoreFault.NONE;
   private LatencyModel latency = LatencyModel.S3_STANDARD;
 
+  private @Nullable String zonalName;
+  private int listPageSize = 1000;
   private long clockOffsetMillis;
   private Predicate<String> versionedNames = name -> false;
   private int shardCount = 1;
@@ -90,6 +97,32 @@ public final class SimulatedStore {
   /** Returns the live contents, which a test may inspect or damage. */
   public NavigableMap<String, Found> getObjects() {
     return objects;
+  }
+
+  /** Replaces the contents, as a bucket does that comes back empty or with old data. */
+  public void restoreObjects(Map<String, Found> contents) {
+    world.traceEvent(() -> zonalName + " comes back with " + contents.size() + " objects");
+    objects.clear();
+    objects.putAll(contents);
+    observers.forEach(Observer::onRestored);
+  }
+
+  /** Names the bucket in traces, and lists its objects in the order of a hash. */
+  void makeZonal(String name) {
+    zonalName = name;
+  }
+
+  private ObjectStore.ListResult listUnsorted(String prefix, @Nullable String token) {
+    Comparator<String> order =
+        Comparator.comparingLong(Text::computeHash).thenComparing(Comparator.naturalOrder());
+    List<String> names =
+        objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+            .filter(name -> token == null || order.compare(name, token) > 0)
+            .sorted(order)
+            .limit(listPageSize)
+            .toList();
+    return new ObjectStore.Listed(
+        names, names.size() < listPageSize ? null : names.get(listPageSize - 1));
   }
 
   public void setLatency(LatencyModel latency) {
@@ -149,6 +182,7 @@ public final class SimulatedStore {
   }
 
   public void setListPageSize(int listPageSize) {
+    this.listPageSize = listPageSize;
     bucket = new InMemoryObjectStore(objects, Runnable::run, listPageSize);
   }
 
@@ -390,7 +424,11 @@ public final class SimulatedStore {
     public void list(String prefix, @Nullable String token, Consumer<ListResult> callback) {
       sendRequest(
           createRequest(Method.LIST, prefix),
-          () -> SimulatedStore.<ListResult>getResult(result -> bucket.list(prefix, token, result)),
+          () ->
+              zonalName != null
+                  ? listUnsorted(prefix, token)
+                  : SimulatedStore.<ListResult>getResult(
+                      result -> bucket.list(prefix, token, result)),
           failure -> failure,
           callback);
     }
@@ -450,7 +488,8 @@ public final class SimulatedStore {
         }
         process.chargeCpu(process.getCosts().storeRequestNanos() / 2);
         StoreCall<T> call =
-            new StoreCall<>(world, process, request, operation, failureMapper, onResponse);
+            new StoreCall<>(
+                world, zonalName, process, request, operation, failureMapper, onResponse);
         if (process.hasMachine()) {
           world.schedule(process.getLeadNanos(), () -> dispatchCall(call));
         } else {

@@ -37,6 +37,7 @@ public final class SimulatedWorld {
   private final SplittableRandom random;
   private final EventQueue queue = new EventQueue();
   private final SimulatedStore store;
+  private final SimulatedZones zones;
   private final SimulatedNetwork network;
   private final ClientPorts clientPorts = new ClientPorts(this);
   private final SimulatedFeatureLevels featureLevels = new SimulatedFeatureLevels(this);
@@ -56,6 +57,7 @@ public final class SimulatedWorld {
     this.seed = seed;
     random = new SplittableRandom(seed);
     store = new SimulatedStore(this, random.split());
+    zones = new SimulatedZones(this, seed);
     network = new SimulatedNetwork(this, random.split());
   }
 
@@ -90,6 +92,10 @@ public final class SimulatedWorld {
 
   public SimulatedStore getStore() {
     return store;
+  }
+
+  public SimulatedZones getZones() {
+    return zones;
   }
 
   public SimulatedNetwork getNetwork() {

@@ -75,8 +75,9 @@ public final class StoreBill {
     boolean isPut = request.method() == Method.PUT;
     return switch (ObjectKind.fromName(name)) {
       case SLOT -> RequestCause.SEGMENTS;
+      case ZONAL_MARKER -> RequestCause.ZONAL_MARKERS;
       case LOG_OTHER ->
-          ObjectNames.isReservationName(name) ? RequestCause.SLOT_RESERVATIONS : RequestCause.RUNS;
+          name.contains("reservation-") ? RequestCause.SLOT_RESERVATIONS : RequestCause.RUNS;
       case ROOT -> isPut ? classifyRootPut(request) : RequestCause.ROOT_READS;
       case RUN ->
           Uploader.isPlaceholder(request.body())

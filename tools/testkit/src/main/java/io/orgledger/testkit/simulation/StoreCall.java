@@ -5,10 +5,12 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One store request in flight. It may be applied any number of times, and is answered once. */
 final class StoreCall<T> {
   private final SimulatedWorld world;
+  private final @Nullable String bucketName;
   private final SimulatedProcess client;
   private final StoreRequest request;
   private final Supplier<T> operation;
@@ -18,12 +20,14 @@ final class StoreCall<T> {
 
   StoreCall(
       SimulatedWorld world,
+      @Nullable String bucketName,
       SimulatedProcess client,
       StoreRequest request,
       Supplier<T> operation,
       Function<Failed, T> failureMapper,
       Consumer<T> callback) {
     this.world = world;
+    this.bucketName = bucketName;
     this.client = client;
     this.request = request;
     this.operation = operation;
@@ -37,7 +41,7 @@ final class StoreCall<T> {
 
   T applyRequest() {
     T result = operation.get();
-    world.traceEvent(() -> request + " applied: " + describeResult(result));
+    world.traceEvent(() -> describeRequest() + " applied: " + describeResult(result));
     return result;
   }
 
@@ -59,13 +63,17 @@ final class StoreCall<T> {
         () -> {
           if (!answered) {
             answered = true;
-            world.traceEvent(() -> request + " answered: " + describeResult(result));
+            world.traceEvent(() -> describeRequest() + " answered: " + describeResult(result));
             client.receiveInput(
                 client.getCosts().storeRequestNanos() / 2,
                 /* urgent= */ false,
                 () -> callback.accept(result));
           }
         });
+  }
+
+  private String describeRequest() {
+    return bucketName == null ? request.toString() : request + " in " + bucketName;
   }
 
   private static String describeResult(Object result) {

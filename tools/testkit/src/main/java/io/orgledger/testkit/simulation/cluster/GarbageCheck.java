@@ -15,9 +15,11 @@ import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.ZonalNames;
 import io.orgledger.internal.stream.StreamFormat;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
+import io.orgledger.testkit.simulation.SimulatedStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,10 +70,29 @@ public final class GarbageCheck {
         }
       }
     }
+    String zonalGarbage = findZonalGarbage();
+    if (zonalGarbage != null) {
+      return zonalGarbage;
+    }
     Set<String> members = listObjects(ObjectNames.MEMBER_PREFIX);
     return members.size() == liveLogIds.size()
         ? null
         : "the member objects of " + liveLogIds.size() + " replicas are " + members;
+  }
+
+  /** The segments of a deferred log wait for an erasure or fsck once its recoverer has died. */
+  private @Nullable String findZonalGarbage() {
+    for (SimulatedStore bucket : cluster.getErasures().getZonalBuckets()) {
+      for (Map.Entry<String, Found> object : bucket.getObjects().entrySet()) {
+        ObjectNames.SlotName slot = ObjectNames.parseSlotName(object.getKey());
+        if (slot != null
+            && !isTombstone(object.getKey(), object.getValue())
+            && listObjects(ZonalNames.getUncollectedLogName(slot.logId())).isEmpty()) {
+          return "rule 32: the zonal segment " + object.getKey() + " still exists";
+        }
+      }
+    }
+    return null;
   }
 
   /**
@@ -144,7 +165,10 @@ public final class GarbageCheck {
   }
 
   private boolean isTombstone(String name) {
-    Found slot = requireNonNull(cluster.getWorld().getStore().getObjects().get(name));
+    return isTombstone(name, requireNonNull(cluster.getWorld().getStore().getObjects().get(name)));
+  }
+
+  private static boolean isTombstone(String name, Found slot) {
     try {
       return StreamFormat.decodeSlot(name, slot.body()).getTombstone();
     } catch (CorruptObjectException e) {

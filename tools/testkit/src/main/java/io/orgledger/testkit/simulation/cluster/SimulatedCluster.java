@@ -21,6 +21,7 @@ import io.orgledger.internal.stream.SlotStore;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.ClockAudit;
@@ -83,6 +84,12 @@ public final class SimulatedCluster {
     model = new ReferenceModel(audit, world.getFeatureLevels());
     erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);
     world.getStore().addObserver(erasures);
+    List<SimulatedStore> zonalBuckets = world.getZones().getBuckets();
+    for (int index = 0; index < zonalBuckets.size(); index++) {
+      SimulatedStore bucket = zonalBuckets.get(index);
+      bucket.addObserver(new ZonalAuditObserver(audit, index, bucket));
+      erasures.addZonalBucket(bucket);
+    }
 
     blockingCommands = new BlockingCommands(world);
     readerProcess = world.startProcess(READER_ADDRESS);

@@ -50,7 +50,7 @@ public final class LedgerRun {
   private LedgerRun(SimulatedCluster cluster, Sampler sampler) {
     this.cluster = cluster;
     world = cluster.getWorld();
-    inspector = new StoreInspector(world);
+    inspector = new StoreInspector(cluster);
     receiver = new SimulatedReceiver(world, sampler, inspector, history);
     client = new RecordingClient(cluster, sampler, NAMES);
     periods = new PeriodWorkload(world, sampler, NAMES, client, receiver);

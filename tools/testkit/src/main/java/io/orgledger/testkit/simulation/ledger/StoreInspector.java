@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.ledger;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.StoreAccessSettings;
@@ -9,13 +10,18 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.proto.ZonalSet;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.InMemoryObjectStore;
+import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Reads exactly what is saved at the current instant of a simulation, with no fault or latency. */
 public final class StoreInspector {
@@ -26,13 +32,37 @@ public final class StoreInspector {
 
   private final StoreReader reader;
 
-  StoreInspector(SimulatedWorld world) {
+  StoreInspector(SimulatedCluster cluster) {
     SimulatedProcess process = privateWorld.startProcess("inspector");
+    var regional =
+        new InMemoryObjectStore(
+            cluster.getWorld().getStore().getObjects(), process::execute, LIST_PAGE_SIZE);
+    var zonal =
+        new InMemoryObjectStore(
+            cluster.getAudit().getLandedZonalSegments(), process::execute, LIST_PAGE_SIZE);
     reader =
         createReader(
             process,
-            new InMemoryObjectStore(
-                world.getStore().getObjects(), process::execute, LIST_PAGE_SIZE));
+            new ForwardingObjectStore(regional) {
+              @Override
+              public ObjectStore openZonalBucket(ZonalSet set, int index) {
+                return new IntactBucket(zonal);
+              }
+            });
+  }
+
+  /** A zonal bucket with every landed segment and every marker. */
+  private static final class IntactBucket extends ForwardingObjectStore {
+    IntactBucket(ObjectStore landedSegments) {
+      super(landedSegments);
+    }
+
+    @Override
+    public void get(GetRequest request, Consumer<GetResult> callback) {
+      boolean isMarker = ObjectKind.fromName(request.name()) == ObjectKind.ZONAL_MARKER;
+      delegate.get(
+          request, result -> callback.accept(isMarker ? new Found(ByteString.EMPTY, "") : result));
+    }
   }
 
   /** Returns the product's store reader, running in a simulated process. */

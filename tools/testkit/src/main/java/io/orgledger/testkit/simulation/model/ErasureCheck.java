@@ -9,6 +9,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,10 +33,36 @@ public final class ErasureCheck implements SimulatedStore.Observer {
   /** The markers of all completed erasures. A retry of an unsaved write may store one again. */
   private final MarkerSet erasedMarkers = new MarkerSet();
 
+  private final List<SimulatedStore> zonalBuckets = new ArrayList<>();
+
   public ErasureCheck(Map<String, Found> objects, StoreAudit audit, ReferenceModel model) {
     this.objects = objects;
     this.audit = audit;
     this.model = model;
+  }
+
+  /** Searches {@code bucket} too, until {@link #removeZonalBucket}. */
+  public void addZonalBucket(SimulatedStore bucket) {
+    zonalBuckets.add(bucket);
+    bucket.addObserver(
+        (request, previous, current) -> {
+          if (zonalBuckets.contains(bucket)) {
+            onPutAccepted(request, previous, current);
+          }
+        });
+  }
+
+  /** Returns the buckets that are searched. */
+  public List<SimulatedStore> getZonalBuckets() {
+    return List.copyOf(zonalBuckets);
+  }
+
+  /**
+   * Ends the search of a bucket that is declared destroyed, or has lost data. The latter may have
+   * lost the tombstones that reject delayed puts, or have got deleted segments back.
+   */
+  public void removeZonalBucket(SimulatedStore bucket) {
+    zonalBuckets.remove(bucket);
   }
 
   @Override
@@ -79,6 +106,7 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     }
     completedVersions.put(key, version);
     checkObjects(key, version, objects);
+    zonalBuckets.forEach(bucket -> checkObjects(key, version, bucket.getObjects()));
   }
 
   private void checkObjects(String key, long version, Map<String, Found> checkedObjects) {

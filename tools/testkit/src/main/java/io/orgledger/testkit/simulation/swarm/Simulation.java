@@ -78,6 +78,8 @@ public final class Simulation {
     ProcessFaults processes = new ProcessFaults(cluster, sampler);
     FeatureLevelFaults featureLevel = new FeatureLevelFaults(cluster);
     featureLevel.start(processes);
+    ZonalFaults zonal = new ZonalFaults(cluster, processes);
+    zonal.start();
     BlockingFaults blocking = new BlockingFaults(cluster, sampler);
     FaultInjector faults = new FaultInjector(cluster, sampler, processes, blocking);
     LedgerRun ledger =
@@ -91,6 +93,7 @@ public final class Simulation {
     cluster.getWorld().runFor(sampler.sampleMillis(4000, 25_000));
     workload.stop();
     faults.stop();
+    zonal.stop();
     featureLevel.stop();
     cluster.getWorld().getNetwork().setMaxLatency(MAX_HEALTHY_LATENCY);
     if (ledger != null) {

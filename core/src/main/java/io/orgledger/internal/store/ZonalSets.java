@@ -1,0 +1,114 @@
+package io.orgledger.internal.store;
+
+import static java.util.stream.Collectors.joining;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.ZonalBucket;
+import io.orgledger.internal.proto.ZonalSet;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of the zonal buckets that replicas have used. They let every process find the slots
+ * of a stream, whichever buckets it was given itself.
+ */
+public final class ZonalSets {
+  public static final int BUCKET_COUNT = 3;
+  public static final int QUORUM_SIZE = 2;
+
+  private ZonalSets() {}
+
+  /** Returns a nonzero id. It omits the endpoints, since processes may use different ones. */
+  public static long computeId(ZonalSet set) {
+    return 1
+        | Text.computeHash(
+            set.getBucketsList().stream().map(ZonalSets::formatUrl).collect(joining("\n")));
+  }
+
+  public static String formatUrl(ZonalBucket bucket) {
+    return "s3://" + bucket.getName() + "/" + bucket.getPrefix();
+  }
+
+  public static String describeBucket(ZonalBucket bucket) {
+    return formatUrl(bucket)
+        + (bucket.getEndpoint().isEmpty() ? "" : " at " + bucket.getEndpoint());
+  }
+
+  /** Reads the record of {@code setId}, which is null if it is absent or damaged. */
+  public static void readSet(StoreClient store, long setId, Consumer<@Nullable ZonalSet> callback) {
+    store.get(
+        GetRequest.of(ZonalNames.getSetName(setId)),
+        result -> callback.accept(decodeSet(setId, result instanceof Found found ? found : null)));
+  }
+
+  /** Stores {@code set} with its endpoints, keeps its destroyed buckets, and reports the record. */
+  public static void registerSet(StoreClient store, ZonalSet set, Consumer<ZonalSet> callback) {
+    updateSet(
+        store,
+        set,
+        stored -> {
+          ZonalSet.Builder merged = set.toBuilder();
+          for (int index = 0; index < BUCKET_COUNT; index++) {
+            merged.getBucketsBuilder(index).setDestroyed(stored.getBuckets(index).getDestroyed());
+          }
+          return merged.build();
+        },
+        callback);
+  }
+
+  /** Records that the contents of the bucket {@code index} are gone for good (rule 32). */
+  public static void declareDestroyed(
+      StoreClient store, ZonalSet set, int index, Consumer<ZonalSet> callback) {
+    updateSet(
+        store,
+        set,
+        stored ->
+            stored.toBuilder()
+                .setBuckets(index, stored.getBuckets(index).toBuilder().setDestroyed(true))
+                .build(),
+        callback);
+  }
+
+  /** Applies {@code change} to the record of {@code set}, or to {@code set} if there is none. */
+  private static void updateSet(
+      StoreClient store,
+      ZonalSet set,
+      UnaryOperator<ZonalSet> change,
+      Consumer<ZonalSet> callback) {
+    long setId = computeId(set);
+    String name = ZonalNames.getSetName(setId);
+    store.get(
+        GetRequest.of(name),
+        result -> {
+          Found found = result instanceof Found object ? object : null;
+          ZonalSet stored = decodeSet(setId, found);
+          ZonalSet changed = change.apply(stored == null ? set : stored);
+          if (changed.equals(stored)) {
+            callback.accept(changed);
+            return;
+          }
+          store.compareAndSwap(
+              name,
+              ObjectFormat.ZONAL_SET.encode(changed),
+              found == null ? null : found.etag(),
+              /* hedgeDelayNanos= */ 0,
+              swap -> updateSet(store, set, change, callback));
+        });
+  }
+
+  private static @Nullable ZonalSet decodeSet(long setId, @Nullable Found found) {
+    try {
+      ZonalSet set =
+          found == null
+              ? null
+              : ObjectFormat.ZONAL_SET.decode(
+                  ZonalNames.getSetName(setId), found.body(), ZonalSet.parser());
+      return set != null && computeId(set) == setId ? set : null;
+    } catch (CorruptObjectException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.orgledger.internal.stream;
+
+import static io.orgledger.internal.store.ZonalSets.BUCKET_COUNT;
+import static io.orgledger.internal.store.ZonalSets.QUORUM_SIZE;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.ZonalNames;
+import io.orgledger.internal.stream.SlotStore.AppendResult;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Saves each segment in two of three zonal buckets (rule 29). */
+final class QuorumSink implements SegmentSink {
+  /** A bucket with this many puts without an outcome gets only the slots that need it. */
+  private static final int MAX_RUNNING_PUT_COUNT = 2 * StreamFormat.WINDOW;
+
+  /** A bucket with more puts than this without an outcome will not be the third to accept soon. */
+  private static final int MAX_PROMPT_PUT_COUNT = 4;
+
+  /** The third acceptance usually follows the second within this time, and needs no markers. */
+  private static final long MARKER_DELAY_NANOS = MILLISECONDS.toNanos(3);
+
+  private final long logId;
+  private final long streamNumber;
+  private final long setId;
+  private final Scheduler scheduler;
+  private final BiConsumer<String, Runnable> reservationSender;
+  private final List<Target> targets = new ArrayList<>();
+  private final Set<Append> runningAppends = new LinkedHashSet<>();
+
+  /** One bucket. A later chain of its markers would not show the loss of a tombstone. */
+  private static final class Target {
+    final ZonalBucketWriter bucket;
+    final StoredSegments segments;
+
+    /** Null if the bucket has no markers when the stream begins, and so is not part of it. */
+    final MarkerWriter.@Nullable Chain chain;
+
+    Target(ZonalBucketWriter bucket, long streamNumber) {
+      this.bucket = bucket;
+      segments = bucket.openStream(streamNumber);
+      chain = bucket.getMarkers().getChain();
+    }
+
+    boolean isUsable() {
+      return bucket.isUsable() && chain != null && !chain.isBroken();
+    }
+  }
+
+  /** {@code reservationSender} puts the empty object of a name in the regional bucket. */
+  QuorumSink(
+      long logId,
+      long streamNumber,
+      long setId,
+      Scheduler scheduler,
+      List<ZonalBucketWriter> buckets,
+      BiConsumer<String, Runnable> reservationSender) {
+    this.logId = logId;
+    this.streamNumber = streamNumber;
+    this.setId = setId;
+    this.scheduler = scheduler;
+    this.reservationSender = reservationSender;
+    buckets.forEach(bucket -> targets.add(new Target(bucket, streamNumber)));
+  }
+
+  @Override
+  public StreamTier getTier() {
+    return StreamTier.ZONAL;
+  }
+
+  @Override
+  public long getZonalSetId() {
+    return setId;
+  }
+
+  @Override
+  public List<Long> getMarkerNumbers() {
+    List<Long> numbers = new ArrayList<>(BUCKET_COUNT);
+    for (Target target : targets) {
+      numbers.add(target.chain == null ? 0 : target.chain.getMarkerNumber());
+    }
+    return numbers;
+  }
+
+  @Override
+  public String putReservation(long block, Runnable onStored) {
+    String name = ZonalNames.getReservationName(logId, streamNumber, block);
+    reservationSender.accept(name, onStored);
+    return name;
+  }
+
+  @Override
+  public void appendSegment(SegmentPut segment, Consumer<AppendResult> callback) {
+    Append append = new Append(segment, callback);
+    runningAppends.add(append);
+    append.sendCopies(MAX_RUNNING_PUT_COUNT);
+  }
+
+  @Override
+  public void abandonAppends() {
+    List.copyOf(runningAppends).forEach(append -> append.finish(AppendResult.ABANDONED));
+  }
+
+  @Override
+  public List<StoredSegments> getBuckets() {
+    return targets.stream()
+        .filter(target -> !target.bucket.isDestroyed())
+        .map(target -> target.segments)
+        .toList();
+  }
+
+  @Override
+  public boolean isIntact() {
+    return targets.stream().allMatch(target -> target.isUsable() == target.bucket.isUsable())
+        && targets.stream().filter(Target::isUsable).count() >= QUORUM_SIZE;
+  }
+
+  @Override
+  public boolean isDeletionDenied() {
+    return false;
+  }
+
+  /** The puts of one slot. Each list is a subset of the one before it. */
+  private final class Append {
+    private final SegmentPut segment;
+    private final Consumer<AppendResult> callback;
+    private final List<Target> sentTargets = new ArrayList<>(BUCKET_COUNT);
+    private final List<Target> acceptedTargets = new ArrayList<>(BUCKET_COUNT);
+    private final List<Target> checkedTargets = new ArrayList<>(BUCKET_COUNT);
+    private int countedAcceptanceCount;
+    private boolean finished;
+
+    Append(SegmentPut segment, Consumer<AppendResult> callback) {
+      this.segment =
+          new SegmentPut(
+              segment.slot(),
+              segment.body(),
+              segment.hedgeDelayNanos(),
+              () -> !finished && segment.mayHedge().getAsBoolean());
+      this.callback = callback;
+    }
+
+    /** Omits the buckets that fail, and those with {@code maxRunningPutCount} running puts. */
+    void sendCopies(int maxRunningPutCount) {
+      if (finished) {
+        return;
+      }
+      for (Target target : targets) {
+        if (!sentTargets.contains(target)
+            && target.isUsable()
+            && target.segments.countRunningPuts() < maxRunningPutCount) {
+          sentTargets.add(target);
+          target.segments.appendSegment(segment, result -> recordResult(target, result));
+        }
+      }
+      if (sentTargets.size() < BUCKET_COUNT) {
+        scheduler.schedule(segment.hedgeDelayNanos(), () -> sendCopies(Integer.MAX_VALUE));
+      }
+    }
+
+    private void recordResult(Target target, AppendResult result) {
+      if (result == AppendResult.FENCED && finished) {
+        // The slot may be saved, but a sealer has begun to fence the stream.
+        callback.accept(result);
+      } else if (result != AppendResult.SAVED) {
+        finish(result);
+      } else if (!finished) {
+        acceptedTargets.add(target);
+        if (acceptedTargets.size() == BUCKET_COUNT) {
+          finish(AppendResult.SAVED);
+        } else if (!expectsAllAcceptances()) {
+          checkMarkers();
+        } else if (acceptedTargets.size() == QUORUM_SIZE) {
+          scheduler.scheduleUrgently(MARKER_DELAY_NANOS, this::checkMarkers);
+        }
+      }
+    }
+
+    private boolean expectsAllAcceptances() {
+      return sentTargets.size() == BUCKET_COUNT
+          && targets.stream()
+              .allMatch(target -> target.segments.countRunningPuts() <= MAX_PROMPT_PUT_COUNT);
+    }
+
+    /** An acceptance counts if a marker read that began after it finds the marker (rule 28). */
+    private void checkMarkers() {
+      for (Target target : acceptedTargets) {
+        if (!finished && !checkedTargets.contains(target)) {
+          checkedTargets.add(target);
+          target
+              .bucket
+              .getMarkers()
+              .checkMarker(requireNonNull(target.chain), () -> !finished, this::countAnswer);
+        }
+      }
+    }
+
+    private void countAnswer() {
+      if (++countedAcceptanceCount >= QUORUM_SIZE) {
+        finish(AppendResult.SAVED);
+      }
+    }
+
+    void finish(AppendResult result) {
+      if (!finished) {
+        finished = true;
+        runningAppends.remove(this);
+        callback.accept(result);
+      }
+    }
+  }
+}
