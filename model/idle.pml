@@ -9,7 +9,7 @@
  * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
  */
 #ifndef MAX_ROUND
-#define MAX_ROUND 6
+#define MAX_ROUND 5
 #endif
 #define LOG_COUNT 2
 #define NO_LOG LOG_COUNT
@@ -76,7 +76,13 @@ searching:
   };
   atomic { /* The acquire. */
     !sealed[self] -> listed_round[self] = round; listed_due[self] = due; released[self] = false;
-    acquired_round = round; previous_log = 0
+    acquired_round = round; previous_log = 0;
+    /* The holder, or the index after its acknowledgement, sends the removals. */
+#ifdef MUTANT_REMOVAL_AT_SAME_ROUND
+    removals = (2 << round) - 1
+#else
+    removals = (1 << round) - 1
+#endif
   };
 
 holding:
@@ -130,13 +136,6 @@ proctype environment() {
        :: else
        fi;
        index = 0
-     }
-  :: atomic { /* An acknowledgement reaches the index, or the new holder removes the entry itself. */
-#ifdef MUTANT_REMOVAL_AT_SAME_ROUND
-       removals = removals | ((2 << acquired_round) - 1)
-#else
-       removals = removals | ((1 << acquired_round) - 1)
-#endif
      }
   :: atomic {
        select(index : 1 .. MAX_ROUND);

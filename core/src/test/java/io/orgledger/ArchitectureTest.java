@@ -42,6 +42,7 @@ class ArchitectureTest {
           "tree",
           "requestid",
           "state",
+          "due",
           "quarantine",
           "format1",
           "execution",

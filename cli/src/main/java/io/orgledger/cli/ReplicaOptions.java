@@ -155,6 +155,13 @@ final class ReplicaOptions {
   @Nullable Long maxClockSkewSeconds;
 
   @Option(
+      names = "--idle-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "Time without a request after which an organization has no holder. Its jobs still run. Default: 900.")
+  @Nullable Long idleTimeoutSeconds;
+
+  @Option(
       names = "--feature-level-rise-delay",
       paramLabel = "SECONDS",
       description =
@@ -194,6 +201,9 @@ final class ReplicaOptions {
     }
     if (stallToleranceMillis != null) {
       builder.setStallTolerance(Duration.ofMillis(stallToleranceMillis));
+    }
+    if (idleTimeoutSeconds != null) {
+      builder.setIdleTimeout(Duration.ofSeconds(idleTimeoutSeconds));
     }
     if (maxClockSkewSeconds != null) {
       builder.setMaxClockSkew(Duration.ofSeconds(maxClockSkewSeconds));

@@ -9,7 +9,7 @@ import java.time.Instant;
  * @param key the key
  * @param round the round that the takeover started
  * @param time when it completed
- * @param cause how the previous round ended: created, imported, released or sealed
+ * @param cause how the previous round ended: created, imported, idle, released or sealed
  * @param previousHolder the name of the previous holder; empty if there is none or it is unknown
  * @param duration how long the takeover took
  */

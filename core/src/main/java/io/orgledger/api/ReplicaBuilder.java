@@ -292,6 +292,18 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets the time without a request after which this replica releases a key, from feature level 3
+   * on. An idle key has no holder, costs no memory and never moves. Its timers still fire. The
+   * release and the next takeover cost two puts and a get. Default: 15 minutes.
+   */
+  public ReplicaBuilder setIdleTimeout(Duration idleTimeout) {
+    ownershipSettings =
+        ownershipSettings.withIdleTimeoutNanos(
+            Arguments.checkPositive("idleTimeout", idleTimeout).toNanos());
+    return this;
+  }
+
+  /**
    * Sets the heap for all that grows with input or state: requests, results, connections' queues,
    * key states and cached pages. Requests that do not fit are refused as overloaded. Lower it if
    * the application needs much of the heap. Default: five eighths of the maximum heap, and less

@@ -305,6 +305,9 @@ final class KeyImport {
             ended,
             minRound,
             snapshot,
+            content.nextDueMillis() == OperationRunner.PAUSED_DUE_MILLIS
+                ? 0
+                : content.nextDueMillis(),
             head -> {
               if (head != null) {
                 completeCreation();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orgledger.api.KeyPage;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import java.util.ArrayDeque;
@@ -66,7 +67,8 @@ final class KeyListing {
       for (String name : page.names()) {
         String headName = ObjectNames.HEAD_PREFIX + name.substring(prefix.length());
         // A foreign object may be in any shard, so it has no position in that order.
-        if (ObjectNames.isHeadName(headName)) {
+        if (ObjectNames.isHeadName(headName)
+            && !DueIndex.isIndexKey(ObjectNames.parseHeadName(headName))) {
           hasHadNames = true;
           if (skippedName.isEmpty() || order.compare(headName, skippedName) > 0) {
             skippedName = "";

@@ -9,6 +9,7 @@ import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -63,12 +64,19 @@ record ImportMarkers(Scheduler scheduler, StoreClient store, Replica replica, Su
         });
   }
 
-  private static boolean hasHadHolder(String key, GetResult head) {
+  private static boolean hasHadHolder(String key, GetResult result) {
+    Head head = findSmallHead(key, result);
+    return HeadPrefix.estimateLargeHeadBytes(result) > 0 || (head != null && head.getLogId() != 0);
+  }
+
+  /** Returns null unless {@code result}, a read of a head's prefix, has a whole and intact head. */
+  static @Nullable Head findSmallHead(String key, GetResult result) {
     try {
-      return HeadPrefix.estimateLargeHeadBytes(head) > 0
-          || (head instanceof Found found && StoredHead.decode(key, found).head().getLogId() != 0);
+      return result instanceof Found found && HeadPrefix.estimateLargeHeadBytes(result) == 0
+          ? StoredHead.decode(key, found).head()
+          : null;
     } catch (CorruptObjectException reportedByTakeoverAndFsck) {
-      return false;
+      return null;
     }
   }
 }

@@ -25,6 +25,7 @@ import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
+import io.orgledger.internal.transfer.DueIndexClient;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
 import java.time.Duration;
 import java.util.List;
@@ -186,7 +187,8 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
                   replica,
                   engine::getView);
           pausedImports.pollMarkers(markers);
-          new DueImportMonitor(markers).pollMarkers();
+          new DueImportMonitor(markers, new DueIndexClient(adapters.scheduler(), engine::submit))
+              .pollMarkers();
           new MarkerBackfillRunner(markers, new StoreWorkers(List.of(storeWorker), () -> {}))
               .waitForFeatureLevel();
           if (!adapters.hasImportMarkers()) {

@@ -8,6 +8,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Request;
@@ -123,6 +124,9 @@ public final class ApplicationRunner implements OperationRunner {
       String key, long round, KeyState state, Request request, PagePins pins) {
     interceptor.guard().setRequestInput(request.getInput());
     try {
+      if (DueIndex.isIndexKey(key)) {
+        return DueIndexRunner.runRequest(round, state, request, pins, readTime().latestMillis());
+      }
       return request.getKind() == Request.Kind.KIND_WRITE
           ? requests.runWrite(key, round, state, request, pins)
           : requests.runQuery(key, round, state, request, pins);

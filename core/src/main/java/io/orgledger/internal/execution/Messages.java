@@ -14,6 +14,7 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.Throwables;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import java.util.Objects;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Converts between the public types and the messages that travel to a key's holder. */
 public final class Messages {
   static final String REPORT_COMMAND = "orgledger.outbox.report";
+
+  static final String RESERVED_KEY_MESSAGE =
+      "key must not start with U+0000 and \"orgledger/due/\"";
 
   private Messages() {}
 
@@ -73,7 +77,10 @@ public final class Messages {
   }
 
   public static String checkKey(String key) {
-    return Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES);
+    if (DueIndex.isIndexKey(Text.checkIdentifier("key", key, Limits.MAX_KEY_BYTES))) {
+      throw new IllegalArgumentException(RESERVED_KEY_MESSAGE);
+    }
+    return key;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.orgledger.internal.fsck;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
@@ -34,6 +35,7 @@ final class KeyChecker {
   private final LogChecker logs;
   private final PagedStateStore stateStore;
   private final StoredKeyLoader loader;
+  private final DueEntryChecker dueEntries;
 
   // Separate budgets, since a listing is held while its keys wait for their reservations.
   private final MemoryBudget.Account listingAccount;
@@ -56,6 +58,7 @@ final class KeyChecker {
         new PagedStateStore(
             run.scheduler, run.store, run.store, new Metrics(), StateSettings.DEFAULT);
     loader = new StoredKeyLoader(run.store, stateStore);
+    dueEntries = new DueEntryChecker(run, loader);
   }
 
   /** Checks the keys whose hash starts with {@code digits}. */
@@ -78,6 +81,7 @@ final class KeyChecker {
                       parallelism,
                       () -> {
                         reservation.release();
+                        dueEntries.forgetPartition(digits);
                         onDone.run();
                       });
                 }));
@@ -188,7 +192,7 @@ final class KeyChecker {
     }
 
     void start() {
-      run.keyCount++;
+      run.keyCount += DueIndex.isIndexKey(key) ? 0 : 1;
       logs.markHeadSeen(key);
       auditPages(
           (head, audit) -> {
@@ -270,7 +274,7 @@ final class KeyChecker {
       run.collectObjects(
           collectable,
           "its key is at round " + head.getRound(),
-          () -> checkReplay(head.getLogId()));
+          () -> dueEntries.checkHead(head, memory, () -> checkReplay(head.getLogId())));
     }
 
     private void checkReplay(long logId) {

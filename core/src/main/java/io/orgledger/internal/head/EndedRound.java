@@ -4,6 +4,7 @@ import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StateStore.ReplayCallback;
@@ -22,6 +23,8 @@ public final class EndedRound {
     CREATED,
     /** An import wrote the head, which names no log. */
     IMPORTED,
+    /** The last holder has released the key as idle, and the head names no log. */
+    IDLE,
     RELEASED,
     SEALED
   }
@@ -61,10 +64,14 @@ public final class EndedRound {
       return null;
     }
     return new EndedRound(
-        stored,
-        List.of(),
-        isImported(stored.head()) ? Cause.IMPORTED : Cause.RELEASED,
-        /* isListed= */ false);
+        stored, List.of(), findCauseWithoutLog(stored.head()), /* isListed= */ false);
+  }
+
+  private static Cause findCauseWithoutLog(Head head) {
+    if (isImported(head)) {
+      return Cause.IMPORTED;
+    }
+    return head.hasIdle() ? Cause.IDLE : Cause.RELEASED;
   }
 
   /**
@@ -132,6 +139,10 @@ public final class EndedRound {
         head.toBuilder().setHasMarker(true).build(), etag, deltas, cause, isListed);
   }
 
+  public String getKey() {
+    return head.getKey();
+  }
+
   public Cause getCause() {
     return cause;
   }
@@ -139,6 +150,11 @@ public final class EndedRound {
   /** Returns whether the round's log lists it, and so has custody of the key (safety rule 9). */
   public boolean isListed() {
     return isListed;
+  }
+
+  /** Returns null unless the key is idle, and so in the custody of the due index if it has work. */
+  public @Nullable IdleMark findIdleMark() {
+    return head.hasIdle() ? head.getIdle() : null;
   }
 
   /** Returns the round, or 0 if the key has no head. */

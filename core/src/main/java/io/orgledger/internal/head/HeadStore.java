@@ -3,6 +3,7 @@ package io.orgledger.internal.head;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;
@@ -98,6 +99,40 @@ public final class HeadStore {
         });
   }
 
+  /**
+   * Starts a round of no log after {@code ended}, with its {@code finalState}.
+   *
+   * @param mark null for a vacant key; otherwise its entry must be saved (safety rule 40)
+   * @param nowSeconds an epoch time by which the state's request ids were saved
+   */
+  public void startRoundWithoutLog(
+      EndedRound ended,
+      KeyState finalState,
+      @Nullable IdleMark mark,
+      long nowSeconds,
+      Consumer<@Nullable StoredHead> callback) {
+    long dueMillis = finalState.getNextDueMillis();
+    long wakeMillis = mark == null ? 0 : mark.getWakeMillis();
+    checkInvariant(
+        !finalState.isErasurePending()
+            && (dueMillis == 0 || (wakeMillis != 0 && wakeMillis <= dueMillis)),
+        "rule 40: key=%s has an erasure, or the due time %d, but its entry has the time %d",
+        ended.getKey(),
+        dueMillis,
+        wakeMillis);
+    Head.Builder head =
+        prepareRound(ended, finalState, /* logId= */ 0, /* minRound= */ 0).head.toBuilder();
+    Snapshot.Builder snapshot = finalState.encodeSnapshot().toBuilder();
+    if (mark != null) {
+      head.setIdle(mark);
+      if (snapshot.getBuffer().hasIds() && snapshot.getIdBufferStartSeconds() == 0) {
+        // Otherwise the key's next checkpoint would only record this time, and need another wake.
+        snapshot.setIdBufferStartSeconds(nowSeconds);
+      }
+    }
+    putHead(head.setSnapshot(snapshot).build(), ended.getEtag(), 0, callback);
+  }
+
   /** Returns whether {@link #ensureMarker} must precede the round after {@code ended} (rule 8). */
   public boolean needsMarker(EndedRound ended) {
     return ended.mayLackMarker() && CreationMarkers.isEnabled(store);
@@ -108,7 +143,7 @@ public final class HeadStore {
       EndedRound ended, BooleanSupplier isNeeded, Consumer<EndedRound> callback) {
     CreationMarkers.ensureMarker(
         store.createScopedClient(isNeeded),
-        ended.getHead().getKey(),
+        ended.getKey(),
         () -> callback.accept(ended.withMarker()));
   }
 
@@ -158,20 +193,35 @@ public final class HeadStore {
         });
   }
 
-  /** Replaces an absent or vacant key. The new head names no log, so its round has ended. */
+  /**
+   * Replaces an absent or vacant key. The new head names no log, so its round has ended.
+   *
+   * @param wakeMillis the time of the key's first work, for which its due marker is stored, or 0
+   */
   public void importKey(
-      EndedRound ended, long minRound, Snapshot snapshot, Consumer<@Nullable StoredHead> callback) {
+      EndedRound ended,
+      long minRound,
+      Snapshot snapshot,
+      long wakeMillis,
+      Consumer<@Nullable StoredHead> callback) {
     Head previous = ended.getHead();
-    Head head =
+    Head.Builder head =
         Head.newBuilder()
             .setKey(previous.getKey())
             .setRound(Math.max(minRound, ended.getRound() + 1))
             .setHasMarker(previous.getHasMarker())
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
-            .setSnapshot(snapshot)
-            .build();
-    putHead(head, ended.getEtag(), 0, callback);
+            .setSnapshot(snapshot);
+
+    if (store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+      head.setIdle(
+          IdleMark.newBuilder()
+              .setWakeMillis(wakeMillis)
+              .setEntryRound(head.getRound() - 1)
+              .setDelayStartMillis(snapshot.getBuffer().getDelayStartMillis()));
+    }
+    putHead(head.build(), ended.getEtag(), 0, callback);
   }
 
   private PendingSwap putHead(

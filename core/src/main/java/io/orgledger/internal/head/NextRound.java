@@ -1,6 +1,7 @@
 package io.orgledger.internal.head;
 
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.state.KeyState;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +16,16 @@ public final class NextRound {
   final @Nullable String previousEtag;
   final long startVersion;
   private final long startDueMillis;
-  private final boolean hasCustodian;
+  private final boolean isListed;
+  private final @Nullable IdleMark idleMark;
 
   NextRound(Head head, EndedRound ended, KeyState finalState) {
     this.head = head;
     previousEtag = ended.getEtag();
     startVersion = finalState.getVersion();
     startDueMillis = finalState.getNextDueMillis();
-    hasCustodian = ended.isListed();
+    isListed = ended.isListed();
+    idleMark = ended.findIdleMark();
   }
 
   public String getKey() {
@@ -36,9 +39,14 @@ public final class NextRound {
   /**
    * Returns whether the head may save writes that lead to {@code state} (safety rule 22). Should
    * the new holder fail before its acquire, only the ended round's listing gets the key another
-   * holder, and does so by the due time in that listing.
+   * holder, and does so by the due time in that listing. An idle key has only its entry in the due
+   * index, which knows of no erasure (rule 42).
    */
   public boolean allowsWrites(KeyState state) {
-    return hasCustodian && state.getNextDueMillis() == startDueMillis;
+    boolean isIndexed =
+        idleMark != null
+            && !state.isErasurePending()
+            && state.getDelayStartMillis() == idleMark.getDelayStartMillis();
+    return (isListed || isIndexed) && state.getNextDueMillis() == startDueMillis;
   }
 }

@@ -183,16 +183,23 @@ final class Checkpointer {
 
   /** Schedules the checkpoint that drops the next expired ids, should the key get no write. */
   void scheduleIdExpiry(HeldKey held, KeyState state) {
+    held.idExpiryDueMillis = computeIdExpiryMillis(held, state);
+  }
+
+  /**
+   * Returns the time of that checkpoint by {@link ClusterClock#getExpiryMillis}, or the largest
+   * value.
+   */
+  long computeIdExpiryMillis(HeldKey held, KeyState state) {
     OptionalLong delayMillis = state.findIdExpiryDelayMillis();
     long spreadNanos =
         Math.floorMod(
             held.keyHash, Math.min(BUFFER_CHECK_INTERVAL_NANOS, settings.checkpointPeriodNanos()));
-    held.idExpiryDueMillis =
-        delayMillis.isEmpty()
-            ? Long.MAX_VALUE
-            : clock.getExpiryMillis()
-                + Math.max(0, delayMillis.getAsLong() + ID_EXPIRY_SLACK_MILLIS)
-                + NANOSECONDS.toMillis(spreadNanos);
+    return delayMillis.isEmpty()
+        ? Long.MAX_VALUE
+        : clock.getExpiryMillis()
+            + Math.max(0, delayMillis.getAsLong() + ID_EXPIRY_SLACK_MILLIS)
+            + NANOSECONDS.toMillis(spreadNanos);
   }
 
   /** Checkpoints {@code held} even if its head has the current version. */

@@ -97,6 +97,11 @@ final class Eraser {
     }
   }
 
+  /** Returns whether an erasure of {@code held}, or one of its sweeps, is pending. */
+  boolean hasWork(HeldKey held) {
+    return entries.containsKey(held) || sweeps.hasSweep(held);
+  }
+
   void removeKey(HeldKey held) {
     removeEntry(held);
     sweeps.removeKey(held);

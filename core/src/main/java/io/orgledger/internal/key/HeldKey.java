@@ -3,11 +3,13 @@ package io.orgledger.internal.key;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.proto.KeyDiagnostics;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.state.KeyState;
@@ -34,6 +36,9 @@ public final class HeldKey {
   /** Null unless the put of the key's creation marker is running. */
   private @Nullable List<Runnable> markerCallbacks;
 
+  /** Null unless the key was idle before this round. */
+  private @Nullable IdleMark idleMark;
+
   private int pageLoadCount;
   private long lastUseNanos;
   private long requestCount;
@@ -42,6 +47,9 @@ public final class HeldKey {
   private long commitNanos;
 
   final long keyHash;
+
+  /** Whether the key is a partition of the due index, which is not visible to applications. */
+  final boolean isIndexKey;
 
   // The key is its own entry in four collections, since each map would cost a write a cache miss.
 
@@ -57,6 +65,9 @@ public final class HeldKey {
   boolean checkpointFailed;
   final long roundStartNanos;
   long idExpiryDueMillis = Long.MAX_VALUE;
+
+  /** For {@link IdleKeySelector}: the version at which it last started a checkpoint. */
+  long idleCheckpointVersion;
 
   /** For {@link LogBacklog}: the heap of the changes, and of carried writes that are due. */
   long overheadBytes;
@@ -87,6 +98,7 @@ public final class HeldKey {
     lastUseNanos = nowNanos;
     busyUntilNanos = nowNanos;
     keyHash = listing.getKeyHash();
+    isIndexKey = DueIndex.isIndexKey(listing.getKey());
   }
 
   public String getKey() {
@@ -103,6 +115,19 @@ public final class HeldKey {
 
   public HeadMetadata getHead() {
     return head;
+  }
+
+  /** Continues the schedule of a key that was idle before this round. */
+  public void resumeFromIdle(IdleMark mark) {
+    idleMark = mark;
+    if (mark.getIdExpiryMillis() != 0) {
+      idExpiryDueMillis = Math.min(idExpiryDueMillis, mark.getIdExpiryMillis());
+    }
+  }
+
+  /** Returns null unless the key was idle before this round. */
+  public @Nullable IdleMark findIdleMark() {
+    return idleMark;
   }
 
   public boolean isReleaseRequested() {
@@ -257,7 +282,7 @@ public final class HeldKey {
     commitNanos += durationNanos;
   }
 
-  long getRequestCount() {
+  public long getRequestCount() {
     return requestCount;
   }
 

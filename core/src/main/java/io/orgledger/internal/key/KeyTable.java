@@ -30,8 +30,10 @@ import io.orgledger.internal.store.StoreScheduler.Priority;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,8 @@ public final class KeyTable {
   private final RequestExecutor executor;
   private final NoTakeoverReads noTakeoverReads;
   private final HeadWriter headWriter;
+  private final IdleKeySelector idleKeys;
+  private final Set<HeldKey> indexKeys = new LinkedHashSet<>();
 
   /** Assembles the table of each log that a replica opens. */
   public static final class Factory {
@@ -205,7 +209,18 @@ public final class KeyTable {
             settings,
             memory);
     headWriter = new HeadWriter(scheduler, runner, router, fairScheduler, memory, metrics);
-    metrics.setGauge("held_keys", () -> getKeys().size());
+    idleKeys =
+        new IdleKeySelector(
+            scheduler,
+            stateStore.getClock(),
+            keys.getKeys(),
+            timers,
+            evictor,
+            loader,
+            checkpointer,
+            eraser,
+            settings);
+    metrics.setGauge("held_keys", evictor::getApplicationKeyCount);
     factory.metrics.setGauge("max_held_keys", settings::maxHeldKeys);
   }
 
@@ -216,6 +231,15 @@ public final class KeyTable {
   /** Returns a live view of the held keys, in the order of their takeovers. */
   public Collection<HeldKey> getKeys() {
     return keys.getKeys();
+  }
+
+  /** Returns a live view of the held partitions of the due index. */
+  public Collection<HeldKey> getIndexKeys() {
+    return indexKeys;
+  }
+
+  public IdleKeySelector getIdleKeys() {
+    return idleKeys;
   }
 
   /** Returns the empty writes of the head of {@code next}, which will run on {@code state}. */
@@ -243,7 +267,11 @@ public final class KeyTable {
       format1Erasures.addKey(held);
     }
     eraser.addKey(held, state);
-    history.recordTakeover(event);
+    if (held.isIndexKey) {
+      indexKeys.add(held);
+    } else {
+      history.recordTakeover(event);
+    }
     return held;
   }
 
@@ -258,6 +286,7 @@ public final class KeyTable {
   private void removeKey(HeldKey held, Runnable onReleased) {
     held.applyEvent(Event.SAVE_RELEASE);
     keys.removeKey(held);
+    indexKeys.remove(held);
     timers.updateKey(held);
     checkpointer.removeKey(held);
     evictor.removeKey(held);
@@ -281,7 +310,9 @@ public final class KeyTable {
 
   private void endRound(HeldKey held) {
     held.getListing().stopStateWork();
-    history.recordLoss(held.getKey(), held.getRound());
+    if (!held.isIndexKey) {
+      history.recordLoss(held.getKey(), held.getRound());
+    }
   }
 
   /** Takes {@code call} if its key is held. */
@@ -369,6 +400,7 @@ public final class KeyTable {
   public Map<String, Long> getBusiestKeys() {
     Map<String, Long> counts = new LinkedHashMap<>();
     getKeys().stream()
+        .filter(held -> !held.isIndexKey)
         .sorted(Comparator.comparingLong(HeldKey::getRequestCount).reversed())
         .limit(BUSIEST_KEY_COUNT)
         .forEach(held -> counts.put(held.getKey(), held.getRequestCount()));

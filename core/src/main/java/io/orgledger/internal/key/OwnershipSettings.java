@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 /**
  * Limits and rates of one replica's keys.
@@ -18,6 +19,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
  * @param maxHeldKeys number of held keys at which keys that have never had a holder are refused
  * @param scanPauseNanosPerKey pause between two scans for due checkpoints and excess memory, for
  *     each held key
+ * @param idleTimeoutNanos time without a request after which a key is released, unless it has work
+ *     within as long
  */
 public record OwnershipSettings(
     long checkpointPeriodNanos,
@@ -27,7 +30,12 @@ public record OwnershipSettings(
     int maxOfferBytes,
     int maxDirectlyReadLogs,
     int maxHeldKeys,
-    long scanPauseNanosPerKey) {
+    long scanPauseNanosPerKey,
+    long idleTimeoutNanos) {
+  /**
+   * A release and the next takeover cost two puts. See journal/decisions/ownership/idle-keys.md.
+   */
+  public static final long DEFAULT_IDLE_TIMEOUT_NANOS = MINUTES.toNanos(15);
 
   /** Keeps scanning below 1% of a core. */
   public static final long DEFAULT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
@@ -42,7 +50,8 @@ public record OwnershipSettings(
         4 << 20,
         8,
         (int) Math.min(heapBytes >> 12, Integer.MAX_VALUE),
-        DEFAULT_SCAN_PAUSE_NANOS_PER_KEY);
+        DEFAULT_SCAN_PAUSE_NANOS_PER_KEY,
+        DEFAULT_IDLE_TIMEOUT_NANOS);
   }
 
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
@@ -54,7 +63,8 @@ public record OwnershipSettings(
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,
-        scanPauseNanosPerKey);
+        scanPauseNanosPerKey,
+        idleTimeoutNanos);
   }
 
   public OwnershipSettings withMaxLogBytes(long bytes) {
@@ -66,7 +76,8 @@ public record OwnershipSettings(
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,
-        scanPauseNanosPerKey);
+        scanPauseNanosPerKey,
+        idleTimeoutNanos);
   }
 
   public OwnershipSettings withMaxMemoryBytes(long bytes) {
@@ -78,7 +89,8 @@ public record OwnershipSettings(
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,
-        scanPauseNanosPerKey);
+        scanPauseNanosPerKey,
+        idleTimeoutNanos);
   }
 
   public OwnershipSettings withScanPauseNanosPerKey(long nanos) {
@@ -90,6 +102,20 @@ public record OwnershipSettings(
         maxOfferBytes,
         maxDirectlyReadLogs,
         maxHeldKeys,
+        nanos,
+        idleTimeoutNanos);
+  }
+
+  public OwnershipSettings withIdleTimeoutNanos(long nanos) {
+    return new OwnershipSettings(
+        checkpointPeriodNanos,
+        checkpointBytes,
+        maxLogBytes,
+        maxMemoryBytes,
+        maxOfferBytes,
+        maxDirectlyReadLogs,
+        maxHeldKeys,
+        scanPauseNanosPerKey,
         nanos);
   }
 }

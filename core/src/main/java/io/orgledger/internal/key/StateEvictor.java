@@ -40,6 +40,7 @@ final class StateEvictor {
   private final LogBacklog backlog;
   private long memoryBytes;
   private long heldKeyBytes;
+  private int applicationKeyCount;
   private long recoveryBytes;
   private long cachedIndexBytes;
   private long excessBytesAfterScan;
@@ -99,7 +100,8 @@ final class StateEvictor {
 
   /** Returns why a request may not start a round here, or null if it may. */
   @Nullable Response findRoundRefusal(boolean hadHolder) {
-    if (!admitsKey(/* isUrgent= */ true) || (!hadHolder && keys.size() >= settings.maxHeldKeys())) {
+    if (!admitsKey(/* isUrgent= */ true)
+        || (!hadHolder && applicationKeyCount >= settings.maxHeldKeys())) {
       return ErrorResponses.TOO_MANY_KEYS;
     }
     return isMemoryFull() ? ErrorResponses.MEMORY_FULL : null;
@@ -127,11 +129,18 @@ final class StateEvictor {
 
   void addKey(HeldKey held) {
     heldKeyBytes += computeKeyBytes(held.getKey());
+    applicationKeyCount += held.isIndexKey ? 0 : 1;
     onStateLoaded(held);
   }
 
   void removeKey(HeldKey held) {
     heldKeyBytes -= computeKeyBytes(held.getKey());
+    applicationKeyCount -= held.isIndexKey ? 0 : 1;
+  }
+
+  /** Returns the number of held keys, without the partitions of the due index. */
+  int getApplicationKeyCount() {
+    return applicationKeyCount;
   }
 
   /** Returns the memory of the keys and states to the budget, after the log has been closed. */

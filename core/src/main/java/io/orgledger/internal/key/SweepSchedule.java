@@ -51,6 +51,10 @@ final class SweepSchedule {
     }
   }
 
+  boolean hasSweep(HeldKey held) {
+    return sweeps.containsKey(held);
+  }
+
   void removeKey(HeldKey held) {
     sweeps.remove(held);
   }

@@ -184,7 +184,7 @@ final class TimerQueue {
 
   /** Returns when the runner has work for {@code held}, or 0 if it has none. */
   private long getDueMillis(HeldKey held) {
-    if (!held.getListing().isServing() || PausedKeys.isPaused(held)) {
+    if (!held.getListing().isServing() || PausedKeys.isPaused(held) || held.isIndexKey) {
       return 0;
     }
     return hasDelayInFuture(held) ? 1 : held.getListing().getNextDueMillis();

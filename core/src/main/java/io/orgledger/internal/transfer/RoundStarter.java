@@ -4,6 +4,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.EndedRound.Cause;
 import io.orgledger.internal.head.HeadStore;
@@ -20,6 +21,7 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Snapshot;
@@ -59,6 +61,7 @@ final class RoundStarter {
   final class Attempt {
     private final Cause cause;
     private final long previousLogId;
+    private final @Nullable IdleMark idleMark;
     private final long takeoverStartNanos;
     private StoreClient.@Nullable PendingSwap swap;
     private final long startNanos = scheduler.getNanos();
@@ -70,6 +73,7 @@ final class RoundStarter {
     private Attempt(EndedRound ended, long takeoverStartNanos) {
       cause = ended.getCause();
       previousLogId = ended.getLogId();
+      idleMark = ended.findIdleMark();
       this.takeoverStartNanos = takeoverStartNanos;
     }
 
@@ -194,8 +198,11 @@ final class RoundStarter {
   /** Returns why a request may not start the round after {@code ended}, or null if it may. */
   @Nullable Response findRefusal(EndedRound ended, KeyState finalState) {
     // An import always leaves an entry, so a head without one is from the holder of a vacant key.
+    // The due index is never refused at the key limit, since releases need it.
     return keys.findRoundRefusal(
         /* hadHolder= */ ended.getLogId() != 0
+            || ended.getCause() == Cause.IDLE
+            || DueIndex.isIndexKey(ended.getKey())
             || (ended.getRound() > 0 && finalState.getStateBytes() == 0));
   }
 
@@ -300,6 +307,9 @@ final class RoundStarter {
             .setDurationNanos(scheduler.getNanos() - attempt.takeoverStartNanos)
             .build();
     HeldKey held = keys.addKey(stored, state, event);
+    if (attempt.idleMark != null) {
+      held.resumeFromIdle(attempt.idleMark);
+    }
     if (attempt.cause == Cause.CREATED
         && heads.tryPutMarker(stored, attempt.hedgeDelayNanos, held::onMarkerStored)) {
       held.awaitMarker();

@@ -24,6 +24,7 @@ import io.orgledger.internal.routing.LocalKeys;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
 import java.util.List;
@@ -48,6 +49,9 @@ public final class TransferCoordinator implements LocalKeys {
   private final HandoffReceiver receiver;
   private final Join join;
   private final EmptyKeyReleaser emptyKeyReleaser;
+  private final IdleKeyReleaser idleKeyReleaser;
+  private final DueIndexOfferer dueIndexOfferer;
+  private final WakePacer wakePacer;
   private final LogReaderCache logReaders;
   private final TransferScheduler transfers;
   private final TakeoverTable takeovers;
@@ -97,8 +101,19 @@ public final class TransferCoordinator implements LocalKeys {
         new HandoffReceiver(
             scheduler, transfers, placement, keys, stateStore, outbox, this::onKeyGranted);
     join = new Join(transfers, placement, receiver, outbox);
-    emptyKeyReleaser =
-        new EmptyKeyReleaser(scheduler, lifetime, keys, releasedRounds, sender, heads);
+    var closer = new RoundCloser(scheduler, keys, releasedRounds, sender, heads);
+    emptyKeyReleaser = new EmptyKeyReleaser(scheduler, lifetime, closer);
+    var dueIndex = new DueIndexClient(scheduler, router::submit);
+    idleKeyReleaser =
+        new IdleKeyReleaser(
+            scheduler,
+            transfers,
+            keys.getIdleKeys(),
+            dueIndex,
+            closer,
+            () ->
+                !placement.isDraining() && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3),
+            metrics);
     var reader =
         new RoundReader(
             scheduler, store, logReaders, membership, settings.maxDirectlyReadLogs(), metrics);
@@ -168,6 +183,16 @@ public final class TransferCoordinator implements LocalKeys {
             logId ->
                 new DueKeyRecovery(
                     logId, scheduler, placement, logReaders, dueOfferSender, corruption));
+    dueIndexOfferer =
+        new DueIndexOfferer(
+            scheduler,
+            placement,
+            keys,
+            dueIndex,
+            offerSender,
+            settings.idleTimeoutNanos(),
+            metrics);
+    wakePacer = new WakePacer(scheduler, takeovers::receiveOffer, metrics);
     metrics.setGauge("custody_keys", releasedRounds::getKeyCount);
   }
 
@@ -221,6 +246,8 @@ public final class TransferCoordinator implements LocalKeys {
     }
     releasedRounds.runTick();
     emptyKeyReleaser.runTick();
+    idleKeyReleaser.runTick();
+    dueIndexOfferer.runTick();
     recoverer.updateRecoveries();
     log.setMovingKeys(placement.isDraining() || placement.isJoining(getLogId()));
     completedJoinerLogIds = sender.findCompletedJoinerLogIds();
@@ -242,6 +269,7 @@ public final class TransferCoordinator implements LocalKeys {
   private void onKeyAdded(HeldKey held) {
     sender.enqueueIfEligible(held);
     emptyKeyReleaser.enqueueIfEligible(held);
+    idleKeyReleaser.onKeyAdded(held);
   }
 
   @Override
@@ -265,7 +293,11 @@ public final class TransferCoordinator implements LocalKeys {
       if (offer.getPlanned()) {
         receiver.onKeyOffered(offer.getKey());
       }
-      takeovers.receiveOffer(offer);
+      if (offer.getLogId() == 0 && !offer.getPassed() && keys.findKey(offer.getKey()) == null) {
+        wakePacer.addOffer(offer);
+      } else {
+        takeovers.receiveOffer(offer);
+      }
     }
     message.getProposalsList().forEach(proposal -> receiver.receiveProposal(senderLogId, proposal));
     if (message.getProposalsRequested()) {
@@ -277,6 +309,7 @@ public final class TransferCoordinator implements LocalKeys {
     for (Acquired acquired : message.getAcquiredList()) {
       releasedRounds.onAcquired(acquired.getKey(), acquired.getRound());
       if (acquired.getOfferedLogId() == 0) {
+        dueIndexOfferer.onAcquired(acquired.getKey(), acquired.getRound());
         recoverer.onErasureWaiting(acquired, message.getAwaitedLogIdsList());
       } else {
         recoverer.onAcquired(acquired);

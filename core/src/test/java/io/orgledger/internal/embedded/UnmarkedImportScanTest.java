@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.orgledger.api.KeyPage;
 import io.orgledger.api.OrgledgerException;
@@ -18,6 +19,7 @@ import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.transfer.DueIndexClient;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -83,7 +85,11 @@ class UnmarkedImportScanTest {
             new InMemoryObjectStore(objects, scheduler::execute, 10), scheduler, () -> true);
     var markers = new ImportMarkers(scheduler, store, replica, () -> view);
 
-    new DueImportMonitor(markers).pollMarkers();
+    new DueImportMonitor(
+            markers,
+            new DueIndexClient(
+                markers.scheduler(), (request, timeoutNanos, callback) -> fail("no key is idle")))
+        .pollMarkers();
     new UnmarkedImportScan(markers).continueScan();
     scheduler.runFor(Duration.ofMinutes(3));
 

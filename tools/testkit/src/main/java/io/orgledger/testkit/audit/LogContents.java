@@ -2,6 +2,7 @@ package io.orgledger.testkit.audit;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
@@ -37,14 +38,17 @@ final class LogContents {
   /** A source is the name of a run, or the bytes of a batch. */
   private Map<Object, List<Range>> rangesBySource = Map.of();
 
-  /** One record, without its mutations. */
+  /**
+   * One record. It has its mutations, as {@code indexItems}, only if its key is in the due index.
+   */
   record Range(
       String key,
       long round,
       Listing listing,
       long afterVersion,
       long lastVersion,
-      long nextDueMillis) {
+      long nextDueMillis,
+      ByteString indexItems) {
     static Range of(LogRecord record) {
       Delta delta = record.getDelta();
       return new Range(
@@ -53,8 +57,13 @@ final class LogContents {
           record.getListing(),
           delta.getAfterVersion(),
           delta.getLastVersion(),
-          delta.getNextDueMillis());
+          delta.getNextDueMillis(),
+          selectIndexItems(record.getKey(), delta));
     }
+  }
+
+  private static ByteString selectIndexItems(String key, Delta delta) {
+    return DueIndex.isIndexKey(key) ? delta.getItems() : ByteString.EMPTY;
   }
 
   /**
@@ -117,21 +126,19 @@ final class LogContents {
       keyOffset += key.size();
       offset += frame.size();
       long lastVersion = index.getLastVersions(entry);
-      long afterVersion =
+      Delta delta =
           frame.isEmpty()
-              ? lastVersion
-              : ObjectFormat.RUN_RECORD
-                  .decode(name, frame, LogRecord.parser())
-                  .getDelta()
-                  .getAfterVersion();
+              ? Delta.newBuilder().setAfterVersion(lastVersion).build()
+              : ObjectFormat.RUN_RECORD.decode(name, frame, LogRecord.parser()).getDelta();
       ranges.add(
           new Range(
               key.toStringUtf8(),
               index.getRounds(entry),
               Listing.forNumber(index.getListings(entry)),
-              afterVersion,
+              delta.getAfterVersion(),
               lastVersion,
-              index.getNextDueMillis(entry)));
+              index.getNextDueMillis(entry),
+              selectIndexItems(key.toStringUtf8(), delta)));
     }
     return ranges;
   }

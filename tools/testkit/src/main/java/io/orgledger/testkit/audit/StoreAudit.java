@@ -4,6 +4,8 @@ import static io.orgledger.testkit.audit.Violation.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.orgledger.internal.due.DueIndex;
+import io.orgledger.internal.proto.DueEntry;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
@@ -44,6 +46,7 @@ public final class StoreAudit {
   private final Map<Long, LogContents> logs = new TreeMap<>();
   private final StreamAudit streams = new StreamAudit();
   private final QuorumAudit quorum = new QuorumAudit();
+  private final DueIndexAudit dueIndex = new DueIndexAudit(key -> getKey(key).highestAcquiredRound);
 
   /** The roots as they are stored. {@link #logs} has them with their batches from streams. */
   private final Map<Long, Root> storedRoots = new TreeMap<>();
@@ -60,6 +63,10 @@ public final class StoreAudit {
     long savedVersion;
     long savedDueMillis;
     long highestListedRound;
+
+    /** Unlike {@link #highestListedRound}, this omits the heads that end a custody. */
+    long highestAcquiredRound;
+
     boolean released;
     boolean hasMarker;
   }
@@ -86,6 +93,11 @@ public final class StoreAudit {
   /** Returns whether the creation marker of {@code key} has landed. */
   public boolean hasMarker(String key) {
     return getKey(key).hasMarker || objects.containsKey(ObjectNames.getCreationMarkerName(key));
+  }
+
+  /** Returns the saved entries of the due index. */
+  public List<DueEntry> getDueEntries() {
+    return dueIndex.getEntries();
   }
 
   /** Returns the roots of all logs, by log id. */
@@ -270,7 +282,7 @@ public final class StoreAudit {
     check(mutableObjectVersions.add(name + current.etag()), "rule 11: %s repeats an ETag", name);
   }
 
-  private void auditHead(Head head) {
+  private void auditHead(Head head) throws CorruptObjectException {
     String key = head.getKey();
     AuditedKey audited = getKey(key);
     Head previous = audited.head;
@@ -300,9 +312,15 @@ public final class StoreAudit {
       if (head.getNewWriteCount() > 0) {
         auditHeadWrites(previous, head);
         audited.savedVersion = getBaseVersion(head);
+        if (DueIndex.isIndexKey(key)) {
+          dueIndex.auditWrites(key, head.getSnapshot().getBuffer().getItems());
+        }
       }
       audited.released = head.getLogId() == 0;
-      if (audited.released && isWithoutEntries(head)) {
+      if (head.hasIdle() && previous.getRound() > 0) {
+        dueIndex.auditIdleHead(head);
+      }
+      if (audited.released && (head.hasIdle() || isWithoutEntries(head))) {
         // With no timer to lose, this head ends the custody as an acquire does.
         audited.highestListedRound = head.getRound();
       }
@@ -334,6 +352,10 @@ public final class StoreAudit {
 
   /** Until the new round's acquire, only the ended round's listing gets the key a holder. */
   private void auditHeadWrites(Head previous, Head head) {
+    if (previous.hasIdle() && head.getLogId() != 0) {
+      DueIndexAudit.auditHeadWrites(previous, head);
+      return;
+    }
     String key = head.getKey();
     LogContents log = getLog(previous.getLogId());
     check(
@@ -404,12 +426,11 @@ public final class StoreAudit {
         logId,
         root.getLastBatch(),
         log.getLastBatch());
-    log.replaceRoot(root, objects)
-        .forEach(
-            (key, previousRound) -> {
-              auditRecords(logId, getKey(key), log.getRanges(key));
-              auditRetention(log, key, previousRound);
-            });
+    for (Map.Entry<String, Long> changed : log.replaceRoot(root, objects).entrySet()) {
+      String key = changed.getKey();
+      auditRecords(logId, getKey(key), log.getRanges(key));
+      auditRetention(log, key, /* previousRound= */ changed.getValue());
+    }
   }
 
   private void auditRetention(LogContents log, String key, long previousRound) {
@@ -482,7 +503,8 @@ public final class StoreAudit {
         : after.equals(before);
   }
 
-  private static void auditRecords(long logId, AuditedKey audited, List<Range> ranges) {
+  private void auditRecords(long logId, AuditedKey audited, List<Range> ranges)
+      throws CorruptObjectException {
     long headRound = audited.head.getRound();
     boolean releases = false;
     for (Range range : ranges) {
@@ -495,6 +517,7 @@ public final class StoreAudit {
           headRound,
           audited.head.getLogId());
       audited.highestListedRound = Math.max(audited.highestListedRound, range.round());
+      audited.highestAcquiredRound = Math.max(audited.highestAcquiredRound, range.round());
       if (range.round() < headRound) {
         check(
             range.lastVersion() <= audited.roundBaseVersions.get((int) range.round()),
@@ -507,6 +530,7 @@ public final class StoreAudit {
         check(!audited.released, "rule 1: %s lands after the release of its round", range);
         audited.savedVersion = range.lastVersion();
         audited.savedDueMillis = range.nextDueMillis();
+        dueIndex.auditWrites(range.key(), range.indexItems());
       }
       releases |= range.listing() != Listing.LISTING_ACQUIRED;
     }

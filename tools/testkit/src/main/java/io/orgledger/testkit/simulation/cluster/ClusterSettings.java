@@ -40,7 +40,8 @@ public record ClusterSettings(
                   4 << 20,
                   /* maxDirectlyReadLogs= */ 6,
                   /* maxHeldKeys= */ Integer.MAX_VALUE,
-                  OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY),
+                  OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY,
+                  OwnershipSettings.DEFAULT_IDLE_TIMEOUT_NANOS),
               StateSettings.TINY),
           DEFAULT.listInterval,
           Duration.ZERO);
@@ -82,6 +83,18 @@ public record ClusterSettings(
         maxViewDelay,
         standby,
         weight);
+  }
+
+  public ClusterSettings withIdleTimeout(Duration timeout) {
+    return new ClusterSettings(
+        new EngineSettings(
+            engine.log(),
+            engine.ownership().withIdleTimeoutNanos(timeout.toNanos()),
+            engine.state(),
+            engine.memoryBytes()),
+        listInterval,
+        maxViewDelay,
+        standby);
   }
 
   public ClusterSettings withDefaultStandby() {

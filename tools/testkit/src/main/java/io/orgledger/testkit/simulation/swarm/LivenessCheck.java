@@ -333,7 +333,7 @@ final class LivenessCheck {
             replica.getEngine().getView().getPlacement().findPreferredOwner(Text.computeHash(key));
         boolean isHolder = replica.getLogId() == holderLogId;
         if (preferred == null
-            || preferred.logId() != holderLogId
+            || (preferred.logId() != holderLogId && !audit.getHead(key).hasIdle())
             || replica.holdsKey(key) != isHolder
             || audit.isListed(replica.getLogId(), key) != isHolder) {
           return "promise 5: key=%s: %s holds, lists or places it differently from its head"

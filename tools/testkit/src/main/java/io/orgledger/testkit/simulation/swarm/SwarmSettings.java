@@ -15,6 +15,7 @@ import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Draws the latencies and limits of a run, most of them small enough to be reached constantly. */
 final class SwarmSettings {
@@ -61,8 +62,9 @@ final class SwarmSettings {
             /* standby= */ sampler.sampleBoolean(0.3)
                 ? Duration.ZERO
                 : sampler.sampleMillis(200, 4000));
-    world.traceEvent(() -> settings + " " + latency);
-    SimulatedCluster cluster = new SimulatedCluster(world, settings);
+    ClusterSettings withIdleKeys = sampleIdleTimeout(settings, world.getSeed());
+    world.traceEvent(() -> withIdleKeys + " " + latency);
+    SimulatedCluster cluster = new SimulatedCluster(world, withIdleKeys);
     if (sampler.sampleBoolean(0.25)) {
       cluster.setMachineSampler(() -> Machine.sampleReference(sampler.random()));
     }
@@ -71,6 +73,14 @@ final class SwarmSettings {
           ClientPorts.LOAD_BALANCER_ADDRESS, sampler.sampleElement(List.of(0.3, 0.9)));
     }
     return cluster;
+  }
+
+  /** In some runs keys become idle between their requests. No other draw depends on this one. */
+  private static ClusterSettings sampleIdleTimeout(ClusterSettings settings, long seed) {
+    Sampler sampler = new Sampler(new SplittableRandom(seed).split());
+    return sampler.sampleBoolean(0.4)
+        ? settings.withIdleTimeout(Duration.ofMillis(sampler.sampleMagnitude(20, 3000)))
+        : settings;
   }
 
   /** Draws the stream policy. Some runs have two zones, or replicas that never attach. */
@@ -123,7 +133,8 @@ final class SwarmSettings {
         /* maxHeldKeys= */ mayRefuseKeys && sampler.sampleBoolean(0.2)
             ? sampler.sampleMagnitude(1, MAX_SAMPLED_KEY_LIMIT)
             : Integer.MAX_VALUE,
-        OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY);
+        OwnershipSettings.DEFAULT_SCAN_PAUSE_NANOS_PER_KEY,
+        OwnershipSettings.DEFAULT_IDLE_TIMEOUT_NANOS);
   }
 
   private static StateSettings sampleState(Sampler sampler) {

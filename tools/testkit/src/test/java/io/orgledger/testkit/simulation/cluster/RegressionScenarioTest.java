@@ -242,7 +242,8 @@ class RegressionScenarioTest {
             limits.maxOfferBytes(),
             limits.maxDirectlyReadLogs(),
             maxHeldKeys,
-            limits.scanPauseNanosPerKey());
+            limits.scanPauseNanosPerKey(),
+            limits.idleTimeoutNanos());
     return new ClusterSettings(
         new EngineSettings(engine.log(), ownership, engine.state()),
         base.listInterval(),
