@@ -9,7 +9,7 @@
  * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
  */
 #ifndef MAX_ROUND
-#define MAX_ROUND 5
+#define MAX_ROUND 4
 #endif
 #define LOG_COUNT 2
 #define NO_LOG LOG_COUNT

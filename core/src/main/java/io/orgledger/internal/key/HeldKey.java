@@ -40,6 +40,7 @@ public final class HeldKey {
   private @Nullable IdleMark idleMark;
 
   private int pageLoadCount;
+  private boolean isStatePinned;
   private long lastUseNanos;
   private long requestCount;
   private long loadNanos;
@@ -202,6 +203,11 @@ public final class HeldKey {
     }
   }
 
+  /** Sets whether the state must stay loaded, for the head that follows the key's release. */
+  public void setStatePinned(boolean isPinned) {
+    isStatePinned = isPinned;
+  }
+
   /** Frees the state's memory if all of it is saved and nothing uses it. */
   boolean tryUnloadState() {
     KeyState state = listing.getState();
@@ -209,6 +215,7 @@ public final class HeldKey {
         allowsEvent(Event.UNLOAD)
             && listing.isSaved()
             && pageLoadCount == 0
+            && !isStatePinned
             && state != null
             && !state.hasMerges()
             && !state.isErasurePending();

@@ -101,9 +101,11 @@ final class IdleKeyReleaser {
       closeRound(held, mark);
     } else {
       long version = held.getListing().getVersion();
+      held.setStatePinned(true);
       index.addEntry(
           DueIndex.createEntry(held.getKey(), mark),
           isSaved -> {
+            held.setStatePinned(false);
             if (isSaved
                 && !held.isReleaseRequested()
                 && held.getListing().getVersion() == version) {
