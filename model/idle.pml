@@ -4,7 +4,7 @@
  *
  * One key, whose state is only the time of its next work. The index is a linearizable set, since it consists of ordinary
  * keys (fencing.pml). Its updates have no request id: each may be delayed, lost or repeated. A sealed replica goes on
- * with its head puts and index updates, but commits nothing. Offers are not modeled: any replica may start a takeover.
+ * with its head puts, but commits nothing. Offers are not modeled: any replica may start a takeover.
  *
  * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
  */
@@ -77,6 +77,8 @@ searching:
   atomic { /* The acquire. */
     !sealed[self] -> listed_round[self] = round; listed_due[self] = due; released[self] = false;
     acquired_round = round; previous_log = 0;
+    /* A late addition of an earlier round could only add coverage, so omitting it hides no violation. */
+    early_additions = 0; late_additions = 0;
     /* The holder, or the index after its acknowledgement, sends the removals. */
 #ifdef MUTANT_REMOVAL_AT_SAME_ROUND
     removals = (2 << round) - 1
@@ -90,7 +92,7 @@ holding:
   :: atomic { !sealed[self] -> select_due(due); listed_due[self] = due; saved_due = due } /* A write or a firing. */
   :: atomic { !sealed[self] -> released[self] = true }; goto searching /* A handoff. */
   :: atomic {
-       round < MAX_ROUND -> entry_due = due;
+       round < MAX_ROUND && !sealed[self] -> entry_due = due;
        early_additions = early_additions | ((due == EARLY) << round);
        late_additions = late_additions | ((due == LATE) << round)
      };
