@@ -100,7 +100,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [fleet-restart](decisions/ownership/fleet-restart.md) | A restart of the whole fleet | Current |
 | [graceful-stop](decisions/ownership/graceful-stop.md) | A stop that fails no HTTP request | Current |
 | [handoff](decisions/ownership/handoff.md) | CPU, not the protocol, limits a handoff on one core | Its pacing is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
-| [held-key-memory](decisions/ownership/held-key-memory.md) | The bound on held keys | Current |
+| [held-key-memory](decisions/ownership/held-key-memory.md) | The bound on held keys | Current; idle keys are released by [idle-keys](decisions/ownership/idle-keys.md) |
+| [idle-keys](decisions/ownership/idle-keys.md) | Idle keys have no holder, and a due index wakes them | Current |
 | [key-unloading](decisions/ownership/key-unloading.md) | A state is unloaded without a checkpoint | Current |
 | [mass-failure](decisions/ownership/mass-failure.md) | The loss of a third of the fleet, with commit streams | Current |
 | [rendezvous-hashing](decisions/ownership/rendezvous-hashing.md) | Rendezvous hashing for each key | Current |

@@ -50,6 +50,7 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     subcommands = {
       BenchFeaturesCommand.class,
+      BenchIdleCommand.class,
       BenchMovesCommand.class,
       BenchPreloadCommand.class,
       BenchReportCommand.class

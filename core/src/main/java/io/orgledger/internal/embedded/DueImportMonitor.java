@@ -1,6 +1,7 @@
 package io.orgledger.internal.embedded;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.head.HeadPrefix;
@@ -10,7 +11,6 @@ import io.orgledger.internal.transfer.DueIndexClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,78 +18,96 @@ import org.jspecify.annotations.Nullable;
  * its entry in the due index. Any other is taken over: one that was imported below feature level 3,
  * has had a holder since, or that {@link UnmarkedImportScan} could not read.
  */
-record DueImportMonitor(ImportMarkers markers, DueIndexClient index) {
+final class DueImportMonitor {
   private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(60);
-  private static final int BATCH_SIZE = 64;
+  private static final int READ_CONCURRENCY = 64;
+  private static final int TAKEOVER_CONCURRENCY = 32;
+
+  private final ImportMarkers markers;
+  private final DueIndexClient index;
+  private final ConcurrencyLimiter<String> reads;
+  private final ConcurrencyLimiter<String> takeovers;
+
+  // The current page of the listing.
+  private final List<String> indexedMarkerNames = new ArrayList<>();
+  private int pendingCount;
+  private @Nullable String nextToken;
+
+  DueImportMonitor(ImportMarkers markers, DueIndexClient index) {
+    this.markers = markers;
+    this.index = index;
+    reads = new ConcurrencyLimiter<>(markers.scheduler(), READ_CONCURRENCY, this::readHead);
+    takeovers =
+        new ConcurrencyLimiter<>(markers.scheduler(), TAKEOVER_CONCURRENCY, this::acquireKey);
+  }
 
   /** Repeats until the event loop closes. */
   void pollMarkers() {
-    listMarkers(null);
-  }
-
-  private void listMarkers(@Nullable String token) {
     markers
         .store()
         .listPage(
             ObjectNames.DUE_MARKER_PREFIX,
-            token,
-            page ->
-                replaceMarkers(
-                    ObjectNames.parseMarkerNames(ObjectNames.DUE_MARKER_PREFIX, page.names())
-                        .stream()
-                        .filter(markers::isTarget)
-                        .toList(),
-                    page.continuationToken()));
+            nextToken,
+            page -> {
+              List<String> keys =
+                  ObjectNames.parseMarkerNames(ObjectNames.DUE_MARKER_PREFIX, page.names()).stream()
+                      .filter(markers::isTarget)
+                      .toList();
+              nextToken = page.continuationToken();
+              pendingCount = keys.size() + 1;
+              keys.forEach(reads::submitTask);
+              finishKey();
+            });
   }
 
-  private void replaceMarkers(List<String> keys, @Nullable String nextToken) {
-    if (keys.isEmpty() && nextToken == null) {
-      markers.scheduler().schedule(POLL_NANOS, this::pollMarkers);
-    } else if (keys.isEmpty()) {
-      listMarkers(nextToken);
-    }
-    int batchSize = Math.min(BATCH_SIZE, keys.size());
-    int[] pendingCount = {batchSize};
-    List<String> indexedMarkerNames = new ArrayList<>();
-    for (String key : keys.subList(0, batchSize)) {
-      replaceMarker(
-          key,
-          isIndexed -> {
-            if (isIndexed) {
-              indexedMarkerNames.add(ObjectNames.getDueMarkerName(key));
-            }
-            if (--pendingCount[0] == 0) {
-              markers.store().deleteGarbage(indexedMarkerNames);
-              replaceMarkers(keys.subList(batchSize, keys.size()), nextToken);
-            }
-          });
+  private void finishKey() {
+    if (--pendingCount == 0) {
+      markers.store().deleteGarbage(List.copyOf(indexedMarkerNames));
+      indexedMarkerNames.clear();
+      markers.scheduler().schedule(nextToken == null ? POLL_NANOS : 0, this::pollMarkers);
     }
   }
 
-  /** Reports whether the key's entry is saved, so that the caller must delete the marker. */
-  private void replaceMarker(String key, Consumer<Boolean> callback) {
+  private void readHead(String key) {
     markers
         .store()
         .getWhile(
             () -> false,
             HeadPrefix.createRequest(key),
             result -> {
+              reads.finishTask();
               Head head = ImportMarkers.findSmallHead(key, result);
               // The marker of a key without a due time is that of an import which will replace the
               // head.
               if (head != null
                   && head.getIdle().getWakeMillis() != 0
                   && head.getSnapshot().getBuffer().getNextDueMillis() != 0) {
-                index.addEntry(DueIndex.createEntry(key, head.getIdle()), callback);
+                addEntry(key, head);
               } else {
-                markers.acquireKey(
-                    key,
-                    status -> {
-                      deleteMarkerIfHeld(key, status);
-                      callback.accept(false);
-                    });
+                takeovers.submitTask(key);
               }
             });
+  }
+
+  private void addEntry(String key, Head head) {
+    index.addEntry(
+        DueIndex.createEntry(key, head.getIdle()),
+        isSaved -> {
+          if (isSaved) {
+            indexedMarkerNames.add(ObjectNames.getDueMarkerName(key));
+          }
+          finishKey();
+        });
+  }
+
+  private void acquireKey(String key) {
+    markers.acquireKey(
+        key,
+        status -> {
+          takeovers.finishTask();
+          deleteMarkerIfHeld(key, status);
+          finishKey();
+        });
   }
 
   private void deleteMarkerIfHeld(String key, @Nullable ScheduleStatus status) {

@@ -63,8 +63,11 @@ final class DueIndexAudit {
         head.getRound(),
         buffer.getNextDueMillis());
     check(
-        !hasPendingErasure(head) && !DueIndex.isIndexKey(head.getKey()) && head.getHasMarker(),
-        "rule 40: key=%s is idle, but has an erasure, belongs to the index, or has no creation marker",
+        head.getSnapshot().getCompletedErasure().getSweptVersion()
+                >= buffer.getErasure().getVersion()
+            && !DueIndex.isIndexKey(head.getKey())
+            && head.getHasMarker(),
+        "rule 40: key=%s is idle, but has an erasure or sweep, belongs to the index, or has no creation marker",
         head.getKey());
   }
 

@@ -117,6 +117,7 @@ class UnloadedKeyScenarioTest {
         defaults
             .ownership()
             .withCheckpointPeriodNanos(CHECKPOINT_PERIOD.toNanos())
+            .withIdleTimeoutNanos(Duration.ofDays(1).toNanos())
             .withMaxMemoryBytes(STATE_BYTES);
     return new ClusterSettings(
         new EngineSettings(
