@@ -1,5 +1,6 @@
 package io.orgledger.internal.loop;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -40,6 +41,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 3;
 
   static final long SLICE_NANOS = MILLISECONDS.toNanos(20);
+
+  /**
+   * Batches follow each other without a poll for I/O until they have taken this long. A lone
+   * request passes through four of them, and a poll costs more than most.
+   */
+  private static final long MAX_UNPOLLED_NANOS = MICROSECONDS.toNanos(500);
+
   private static final long CLOSE_TIMEOUT_MILLIS = 5_000;
 
   private final VertxInternal vertx;
@@ -256,6 +264,15 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     return networkContext;
   }
 
+  /** Runs {@code task} on the network thread, which is at once if the caller is that thread. */
+  public void runOnNetworkThread(Runnable task) {
+    if (networkContext.nettyEventLoop().inEventLoop()) {
+      task.run();
+    } else {
+      networkContext.runOnContext(unused -> task.run());
+    }
+  }
+
   private void submitToThread(Runnable task) {
     try {
       protocolExecutor.execute(task);
@@ -266,6 +283,18 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   private void runQueuedTasks() {
+    long startNanos = System.nanoTime();
+    while (runSlice(startNanos)) {
+      if (System.nanoTime() - startNanos >= MAX_UNPOLLED_NANOS) {
+        // Netty empties its task queue before it polls, but runs a timer only after the next poll.
+        protocolExecutor.schedule(runQueuedTasks, 0, NANOSECONDS);
+        return;
+      }
+    }
+  }
+
+  /** Runs one batch until it or the slice ends, and returns whether tasks remain. */
+  private boolean runSlice(long startNanos) {
     if (batch.isEmpty()) {
       synchronized (queueLock) {
         ArrayDeque<Runnable> empty = batch;
@@ -273,23 +302,19 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
         queuedTasks = empty;
       }
     }
-    long startNanos = System.nanoTime();
     do {
       runEvent(batch.remove());
     } while (!batch.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
-    if (batch.isEmpty()) {
-      synchronized (queueLock) {
-        while (!deferredTimers.isEmpty()) {
-          queuedTasks.addFirst(deferredTimers.removeLast());
-        }
-        runScheduled = !queuedTasks.isEmpty();
-        if (!runScheduled) {
-          return;
-        }
-      }
+    if (!batch.isEmpty()) {
+      return true;
     }
-    // Netty empties its task queue before it polls, but runs a timer only after the next poll.
-    protocolExecutor.schedule(runQueuedTasks, 0, NANOSECONDS);
+    synchronized (queueLock) {
+      while (!deferredTimers.isEmpty()) {
+        queuedTasks.addFirst(deferredTimers.removeLast());
+      }
+      runScheduled = !queuedTasks.isEmpty();
+      return runScheduled;
+    }
   }
 
   private void runEvent(Runnable task) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
+import io.netty.channel.ChannelFuture;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.loop.EventLoop;
 import io.vertx.core.Future;
@@ -186,14 +187,13 @@ public final class Connection<T> implements FrameChannel {
     }
     List<Outgoing> messages = turnMessages;
     turnMessages = new ArrayList<>();
-    loop.getNetworkContext()
-        .runOnContext(
-            unused -> {
-              for (Outgoing outgoing : messages) {
-                (outgoing.large() ? unsentLargeMessages : unsentMessages).add(outgoing);
-              }
-              writeUnsentMessages();
-            });
+    loop.runOnNetworkThread(
+        () -> {
+          for (Outgoing outgoing : messages) {
+            (outgoing.large() ? unsentLargeMessages : unsentMessages).add(outgoing);
+          }
+          writeUnsentMessages();
+        });
   }
 
   @Override
@@ -303,23 +303,29 @@ public final class Connection<T> implements FrameChannel {
     }
     long releasedBytes = smallBytes;
     // The reservations now cover the socket's direct buffer.
-    Future<Void> written = target.writeFrames(frames);
-    if (!written.isComplete()) {
-      var timer =
-          loop.getNetworkContext()
-              .nettyEventLoop()
-              .schedule(
-                  () -> target.close("a write stalled for " + WRITE_TIMEOUT_SECONDS + " s"),
-                  WRITE_TIMEOUT_SECONDS,
-                  SECONDS);
-      written.onComplete(result -> timer.cancel(false));
-    }
-    written.onComplete(
-        result -> {
+    ChannelFuture written = target.writeFrames(frames);
+    Runnable completion =
+        () -> {
           queuedBytes.addAndGet(-releasedBytes);
           reservations.forEach(MemoryBudget.Reservation::release);
           resendKeys.forEach(unwrittenResendKeys::remove);
           onWritten.run();
+        };
+    if (written.isDone()) {
+      completion.run();
+      return;
+    }
+    var timer =
+        loop.getNetworkContext()
+            .nettyEventLoop()
+            .schedule(
+                () -> target.close("a write stalled for " + WRITE_TIMEOUT_SECONDS + " s"),
+                WRITE_TIMEOUT_SECONDS,
+                SECONDS);
+    written.addListener(
+        result -> {
+          timer.cancel(false);
+          completion.run();
         });
   }
 

@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.DuplexChannel;
@@ -222,7 +223,7 @@ final class FrameSocket {
   }
 
   /** Writes one frame for each message, with one system call. */
-  Future<Void> writeFrames(List<? extends MessageLite> messages) {
+  ChannelFuture writeFrames(List<? extends MessageLite> messages) {
     int totalBytes = 0;
     for (MessageLite message : messages) {
       totalBytes += Integer.BYTES + message.getSerializedSize() + outputTrailer.getByteCount();
@@ -243,15 +244,19 @@ final class FrameSocket {
     acknowledgementDue = false;
     acknowledgementWaitTickCount = ACKNOWLEDGEMENT_TICK_COUNT - 1;
     awaitingAnswer = true;
-    return socket.writeMessage(Unpooled.wrappedBuffer(bytes));
+    return writeBytes(Unpooled.wrappedBuffer(bytes));
+  }
+
+  /** Bypasses the queue of Vert.x, since {@link Connection} bounds the unwritten bytes itself. */
+  private ChannelFuture writeBytes(ByteBuf bytes) {
+    return socket.channelHandlerContext().writeAndFlush(bytes);
   }
 
   /** Sends end-of-stream. Unlike a close, this cannot reset the connection and lose sent bytes. */
   void closeOutput() {
     outputClosed = true;
-    socket
-        .writeMessage(Unpooled.EMPTY_BUFFER)
-        .onComplete(
+    writeBytes(Unpooled.EMPTY_BUFFER)
+        .addListener(
             result -> ((DuplexChannel) socket.channelHandlerContext().channel()).shutdownOutput());
   }
 
@@ -291,7 +296,7 @@ final class FrameSocket {
   private void writeAcknowledgement() {
     ByteBuf bytes = Unpooled.copyInt(ACKNOWLEDGEMENT);
     if (outsideTls == null) {
-      socket.writeMessage(bytes);
+      writeBytes(bytes);
     } else {
       outsideTls.writeAndFlush(bytes, outsideTls.voidPromise());
     }

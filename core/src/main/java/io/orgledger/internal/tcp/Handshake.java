@@ -227,6 +227,6 @@ final class Handshake {
   private static void refuseConnection(FrameSocket socket, String error) {
     socket
         .writeFrames(List.of(HandshakeResult.newBuilder().setError(error).build()))
-        .onComplete(written -> socket.close(error));
+        .addListener(written -> socket.close(error));
   }
 }
