@@ -38,7 +38,7 @@ public record OwnershipSettings(
   public static final long DEFAULT_IDLE_TIMEOUT_NANOS = MINUTES.toNanos(15);
 
   /** Keeps scanning below 1% of a core. */
-  public static final long DEFAULT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(100);
+  public static final long DEFAULT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(400);
 
   /** Returns the defaults for a replica that may use {@code heapBytes}. */
   public static OwnershipSettings forHeap(long heapBytes) {
