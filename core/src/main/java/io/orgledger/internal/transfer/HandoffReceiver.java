@@ -130,7 +130,7 @@ final class HandoffReceiver {
           hasGrantedKey = true;
           onKeyGranted.accept(key);
           grantedBatchesByKey.put(key, batch);
-          transfers.acquirePermit();
+          transfers.reservePermit();
           stateStore.warmCache(
               key,
               hint,
@@ -163,7 +163,7 @@ final class HandoffReceiver {
 
   private void cancelGrant(String key, Batch batch) {
     if (grantedBatchesByKey.remove(key, batch)) {
-      transfers.releasePermit();
+      transfers.cancelReservation();
     }
   }
 }

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only place that decides when keys move, for drains, joins and crashes alike. Tasks start in
@@ -65,16 +66,18 @@ final class TransferScheduler {
   private final Queue<TimedTask> deadlineTasks = new PriorityQueue<>();
   private long nextSequence;
   private int usedPermitCount;
+  private int reservedPermitCount;
   private int requestPermitLimit = PERMIT_COUNT;
   private boolean isRecovering;
   private boolean dispatchScheduled;
-  private boolean tickScheduled;
+  private Scheduler.@Nullable Cancellable timer;
+  private long timerNanos;
 
   TransferScheduler(Scheduler scheduler, Metrics metrics) {
     this.scheduler = scheduler;
     pacer = new CpuPacer(scheduler);
     metrics.setGauge("move_rate_limit", pacer::getKeysPerSecond);
-    metrics.setGauge("takeover_slots_used", () -> usedPermitCount);
+    metrics.setGauge("takeover_slots_used", this::getUsedPermitCount);
     metrics.setGauge("takeover_wait_millis", this::getRequestWaitMillis);
   }
 
@@ -133,7 +136,20 @@ final class TransferScheduler {
   }
 
   int getUsedPermitCount() {
-    return usedPermitCount;
+    return usedPermitCount + reservedPermitCount;
+  }
+
+  /**
+   * Reserves a permit for the head put of a granted key. Until that put the key needs no store
+   * request that a waiting request competes with, so the reservation delays only paced tasks.
+   */
+  void reservePermit() {
+    reservedPermitCount++;
+  }
+
+  void cancelReservation() {
+    reservedPermitCount--;
+    scheduleDispatch();
   }
 
   void releasePermit() {
@@ -182,15 +198,34 @@ final class TransferScheduler {
       startedCount += keyCount;
       pacer.consumePermits(isPaced ? keyCount : 0);
     }
-    if (!tickScheduled && hasTasks() && usedPermitCount < PERMIT_COUNT) {
-      tickScheduled = true;
-      scheduler.schedule(
-          CpuPacer.TICK_NANOS,
-          () -> {
-            tickScheduled = false;
-            scheduleDispatch();
-          });
+    if (hasTasks() && usedPermitCount < PERMIT_COUNT) {
+      scheduleTimer();
     }
+  }
+
+  /**
+   * Dispatches at the next tick of the pacer, or at an earlier deadline. A drain submits one batch
+   * after another, so deadlines that were rounded up to a tick would leave a burst for its end.
+   */
+  private void scheduleTimer() {
+    long nowNanos = scheduler.getNanos();
+    TimedTask earliest = deadlineTasks.peek();
+    long delayNanos = earliest == null ? 0 : earliest.nanos() - nowNanos;
+    delayNanos = delayNanos > 0 ? Math.min(delayNanos, CpuPacer.TICK_NANOS) : CpuPacer.TICK_NANOS;
+    if (timer != null) {
+      if (timerNanos - (nowNanos + delayNanos) <= 0) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerNanos = nowNanos + delayNanos;
+    timer =
+        scheduler.schedule(
+            delayNanos,
+            () -> {
+              timer = null;
+              scheduleDispatch();
+            });
   }
 
   private boolean hasTasks() {
@@ -199,6 +234,8 @@ final class TransferScheduler {
 
   private boolean mayStartPacedTask() {
     TimedTask earliest = deadlineTasks.peek();
-    return earliest != null && (pacer.hasPermit() || scheduler.getNanos() - earliest.nanos() >= 0);
+    return earliest != null
+        && getUsedPermitCount() < PERMIT_COUNT
+        && (pacer.hasPermit() || scheduler.getNanos() - earliest.nanos() >= 0);
   }
 }

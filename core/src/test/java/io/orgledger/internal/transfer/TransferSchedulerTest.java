@@ -54,6 +54,39 @@ class TransferSchedulerTest {
   }
 
   @Test
+  void startsOnlyRequestsWhileGrantsReserveAllPermits() {
+    IntStream.range(0, TransferScheduler.PERMIT_COUNT).forEach(unused -> transfers.reservePermit());
+    transfers.submitWithDeadline(0, createTask("due"));
+    transfers.submitForRequest(scheduler.getNanos(), createTask("request"));
+    scheduler.runFor(ofSeconds(1));
+    assertThat(startedTasks).containsExactly("request");
+
+    transfers.cancelReservation();
+    scheduler.runFor(ofMillis(0));
+
+    assertThat(startedTasks).containsExactly("request", "due");
+  }
+
+  @Test
+  void startsSuccessiveTasksAtDeadlinesBetweenTicks() {
+    scheduler.setCpuLoad(() -> 1);
+    submitSuccessiveTasks(ofMillis(4).toNanos());
+
+    scheduler.runFor(ofSeconds(1));
+
+    assertThat(movedKeyCount).isBetween(2000, 2016);
+  }
+
+  private void submitSuccessiveTasks(long intervalNanos) {
+    transfers.submitWithDeadline(
+        intervalNanos,
+        () -> {
+          submitSuccessiveTasks(intervalNanos);
+          return moveKeys(8);
+        });
+  }
+
+  @Test
   void runsOtherEventsBetweenStartsOfManyRequests() {
     for (int index = 0; index < 100; index++) {
       transfers.submitForRequest(scheduler.getNanos(), () -> moveKeys(1));
