@@ -21,6 +21,12 @@ public interface LocalKeys {
   /** Takes {@code call} if this replica holds its key, or will unless a head put is rejected. */
   boolean acceptIfHolding(Call call);
 
+  /**
+   * Returns the live peer that was offered the released key of {@code call} and has not
+   * acknowledged it, or 0.
+   */
+  long findSuccessorLogId(Call call);
+
   /** Takes over the key of {@code call}, or forwards the call if the key has a live holder. */
   void resolveHolder(Call call);
 

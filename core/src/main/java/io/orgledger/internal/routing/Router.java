@@ -284,6 +284,15 @@ public final class Router {
       }
       return;
     }
+    long successorLogId =
+        current == null || call.wasForwarded() || call.hopCount > MAX_HOPS
+            ? 0
+            : current.findSuccessorLogId(call);
+    if (successorLogId != 0) {
+      // The view may select another member by now, which would have to look the holder up.
+      forwardCall(call, successorLogId, call.toHolder);
+      return;
+    }
     Member preferred = selectDestination(call);
     if (call.toHolder) {
       postponeCall(call);

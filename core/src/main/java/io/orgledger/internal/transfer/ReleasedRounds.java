@@ -43,6 +43,9 @@ final class ReleasedRounds {
     final LogKeyEntry listing;
     long offeredNanos;
 
+    /** The receiver of the latest offer, or 0. */
+    long successorLogId;
+
     /** The last successor that was sent the state. A second copy would queue behind the first. */
     long suppliedLogId;
 
@@ -77,6 +80,16 @@ final class ReleasedRounds {
     return entry == null ? null : entry.listing;
   }
 
+  /** Returns the live peer that has the latest offer of a key in custody, or 0. */
+  long findSuccessorLogId(String key) {
+    Entry entry = entries.get(key);
+    return entry != null
+            && entry.successorLogId != placement.getLogId()
+            && placement.getView().isLive(entry.successorLogId)
+        ? entry.successorLogId
+        : 0;
+  }
+
   /** Adds a round whose release is saved. */
   void addKey(LogKeyEntry listing) {
     onAcquired(listing.getKey(), listing.getRound());
@@ -106,6 +119,8 @@ final class ReleasedRounds {
 
   /** Returns the first offer of a released key. If its state is small, it has the final head. */
   Offer createPlannedOffer(HeldKey held, long successorLogId) {
+    Entry entry = requireNonNull(entries.get(held.getKey()));
+    entry.successorLogId = successorLogId;
     Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
     KeyState state = held.getListing().getState();
     if (!hasSendWindow(successorLogId)) {
@@ -121,8 +136,7 @@ final class ReleasedRounds {
     if (offer.getSerializedSize() > 2L * maxOfferBytes) {
       offer = builder.clearHead().clearHeadEtag().build();
     }
-    recordSupply(
-        requireNonNull(entries.get(held.getKey())), successorLogId, offer.getSerializedSize());
+    recordSupply(entry, successorLogId, offer.getSerializedSize());
     return offer;
   }
 
@@ -177,6 +191,7 @@ final class ReleasedRounds {
     if (successorLogId == 0) {
       return;
     }
+    entry.successorLogId = successorLogId;
     Offer.Builder builder = createOffer(listing).setUrgent(true);
     if (successorLogId != entry.suppliedLogId && hasSendWindow(successorLogId)) {
       addRecords(listing, builder);

@@ -605,7 +605,7 @@ final class Takeover {
       takeOver(ended);
     } else if (!isPrefetch
         && offer == null
-        && holderRefusalCount == 0
+        && (holderRefusalCount == 0 || logId != holderLogId)
         && logId != placement.getLogId()
         && isLive) {
       forwardCalls(logId);

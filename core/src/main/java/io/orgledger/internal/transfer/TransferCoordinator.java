@@ -334,6 +334,11 @@ public final class TransferCoordinator implements LocalKeys {
   }
 
   @Override
+  public long findSuccessorLogId(Call call) {
+    return releasedRounds.findSuccessorLogId(call.getKey());
+  }
+
+  @Override
   public void resolveHolder(Call call) {
     if (call.isNoTakeoverRead()) {
       keys.readWithoutTakeover(call);

@@ -83,6 +83,62 @@ class HandoffScenarioTest {
   }
 
   @Test
+  void forwardsCallOfReleasedKeyToItsSuccessorAfterTargetHasChanged() {
+    SimulatedReplica b = startReplicaThatHidesA("b");
+    SimulatedReplica c = startReplicaThatHidesA("c");
+    scenario.startReplica("a");
+    scenario.saveWrites(b, 1);
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getAcquiredCount() > 0);
+    b.drain(Duration.ofSeconds(20));
+    scenario.waitUntil(() -> c.holdsKey(KEY));
+    b.setViewFilter(ViewFilter.NONE);
+    List<String> readNames = recordReads();
+
+    Call write = scenario.saveWrite(b, scenario.createWrite(KEY));
+
+    assertThat(write.getResponse().getRound()).isEqualTo(2);
+    assertThat(readNames).doesNotContain(Scenario.HEAD_NAME);
+  }
+
+  @Test
+  void forwardsRefusedCallToNextHolderWithoutReadingItsLog() {
+    SimulatedReplica c = startReplicaThatHidesA("c");
+    scenario.saveWrites(c, 1);
+    SimulatedReplica a = scenario.startReplica("a");
+    scenario.saveWrites(a, 1);
+    SimulatedReplica b = startReplicaThatHidesA("b");
+    scenario.waitUntil(() -> b.holdsKey(KEY) && c.getMetric("custody_keys") == 0);
+    List<String> readNames = recordReads();
+
+    scenario.saveWrites(a, 1);
+
+    assertThat(readNames)
+        .contains(Scenario.HEAD_NAME)
+        .doesNotContain(ObjectNames.getRootName(b.getLogId()));
+  }
+
+  private SimulatedReplica startReplicaThatHidesA(String name) {
+    SimulatedReplica replica = scenario.startReplica(name);
+    replica.setViewFilter(member -> member.name().equals("a") ? null : member);
+    return replica;
+  }
+
+  private List<String> recordReads() {
+    List<String> names = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isGet("")) {
+            names.add(request.name());
+          }
+          return StoreFault.NONE;
+        });
+    return names;
+  }
+
+  @Test
   void repeatsOfferToOneSuccessorWithoutItsState() {
     SimulatedReplica a = scenario.startReplica("a");
     SimulatedReplica b = scenario.startReplica("b");
