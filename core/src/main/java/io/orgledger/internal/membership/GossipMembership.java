@@ -73,7 +73,7 @@ public final class GossipMembership implements MembershipLifecycle {
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     clock = new TickClock(settings);
     localMember = new LocalMember(settings.name(), settings.address());
-    table = new MemberTable();
+    table = new MemberTable(scheduler::getWallMillis);
     StoreClient storeClient = new StoreClient(store, processScheduler, lifetime::isActive);
     publisher = new ViewPublisher(scheduler, localMember, table, settings, this::notifyViewChange);
     overlay = new Overlay(localMember, table);

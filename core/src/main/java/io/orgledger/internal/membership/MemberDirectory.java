@@ -9,6 +9,7 @@ import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Throttle;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.TargetPeriod;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
@@ -93,7 +94,7 @@ final class MemberDirectory {
     boolean isLevel3 = storeClient.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
     Member member =
         new Member(logId, settings.name(), generation, settings.address(), Member.State.STANDBY)
-            .withStartMillis(isLevel3 ? scheduler.getWallMillis() : 0)
+            .withTargetPeriod(TargetPeriod.ofStart(isLevel3 ? scheduler.getWallMillis() : 0))
             .withAdvertisement(
                 isLevel3
                     ? Advertisement.of(settings.weight().configured())

@@ -5,6 +5,7 @@ import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.TargetPeriod;
 import io.orgledger.internal.proto.AdvertisementRecord;
 import io.orgledger.internal.proto.HotKeyRecord;
 import io.orgledger.internal.proto.MemberRecord;
@@ -27,7 +28,9 @@ public final class MemberCodec {
         .setName(member.name())
         .setGeneration(member.generation())
         .setAddress(member.address())
-        .setStartMillis(member.startMillis())
+        .setPredecessorEndMillis(member.targetPeriod().predecessorEndMillis())
+        .setStartMillis(member.targetPeriod().startMillis())
+        .setEndMillis(member.targetPeriod().endMillis())
         .setState(MemberRecord.State.valueOf(member.state().name()))
         .build();
   }
@@ -59,7 +62,9 @@ public final class MemberCodec {
             record.getGeneration(),
             record.getAddress(),
             isKnownState ? Member.State.valueOf(record.getState().name()) : Member.State.STANDBY)
-        .withStartMillis(record.getStartMillis())
+        .withTargetPeriod(
+            new TargetPeriod(
+                record.getPredecessorEndMillis(), record.getStartMillis(), record.getEndMillis()))
         .withAdvertisement(fromRecord(record.getAdvertisement()));
   }
 

@@ -2,6 +2,7 @@ package io.orgledger.internal.peer;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.TargetPeriod;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that this replica knows about logs. The {@link View} is a delayed copy of it. */
@@ -32,7 +35,12 @@ public final class MemberTable {
   private final Map<Long, Member> retiredMembers = new LinkedHashMap<>();
   private final NavigableMap<Long, Member> ring = new TreeMap<>();
   private final List<BiConsumer<Member, Source>> listeners = new ArrayList<>();
+  private final LongSupplier wallMillis;
   private long digest;
+
+  public MemberTable(LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+  }
 
   public void addListener(BiConsumer<Member, Source> listener) {
     listeners.add(listener);
@@ -79,15 +87,16 @@ public final class MemberTable {
       Member identity = known.name().isEmpty() ? fact : known;
       merged = identity.merge(known).merge(fact);
       boolean isChanged = !merged.equals(known);
-      merged = merged.withStartMillis(Math.max(known.startMillis(), fact.startMillis()));
+      merged = merged.withTargetPeriod(known.targetPeriod().merge(fact.targetPeriod()));
       if (!isChanged) {
-        // A listing lacks the start time. Listeners get it with the member's next state.
+        // A listing lacks the target period. Listeners get it with the member's next state.
         members.replace(logId, merged);
         ring.replace(logId, merged);
         return;
       }
       digest ^= hashState(known);
     }
+    merged = completeTargetPeriod(merged, known, source);
     digest ^= hashState(merged);
     if (merged.isLive()) {
       ring.put(logId, merged);
@@ -106,6 +115,36 @@ public final class MemberTable {
     for (BiConsumer<Member, Source> listener : listeners) {
       listener.accept(merged, source);
     }
+  }
+
+  /**
+   * Adds the time of a transition that this replica has caused, and the end of the predecessor,
+   * which a new log cannot know itself. Gossip spreads both with the member's states.
+   */
+  private Member completeTargetPeriod(Member member, @Nullable Member known, Source source) {
+    TargetPeriod period = member.targetPeriod();
+    if (period.startMillis() == 0) {
+      return member;
+    }
+    long transitionMillis = source == Source.LOCAL && known != null ? wallMillis.getAsLong() : 0;
+    boolean wasStandby = known != null && known.state() == Member.State.STANDBY;
+    boolean hasEnded = member.state().compareTo(Member.State.DRAINING) >= 0;
+    return member.withTargetPeriod(
+        period.merge(
+            new TargetPeriod(
+                hasEnded ? 0 : findPredecessorEndMillis(member),
+                wasStandby && !hasEnded ? transitionMillis : 0,
+                hasEnded && period.endMillis() == 0 ? transitionMillis : 0)));
+  }
+
+  private long findPredecessorEndMillis(Member member) {
+    return Stream.concat(members.values().stream(), retiredMembers.values().stream())
+        .filter(
+            other ->
+                other.generation() == member.generation() - 1 && other.name().equals(member.name()))
+        .mapToLong(other -> other.targetPeriod().endMillis())
+        .max()
+        .orElse(0);
   }
 
   private static long hashState(Member member) {

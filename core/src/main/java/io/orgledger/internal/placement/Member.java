@@ -1,16 +1,12 @@
 package io.orgledger.internal.placement;
 
-/**
- * One incarnation of a replica, and the log that it writes.
- *
- * @param startMillis when the log began to join, by its replica's clock; 0 if that is unknown
- */
+/** One incarnation of a replica, and the log that it writes. */
 public record Member(
     MemberId id,
     long logId,
     String address,
     State state,
-    long startMillis,
+    TargetPeriod targetPeriod,
     Advertisement advertisement) {
   /** A log only advances in this order, so views merge by taking the later state. */
   public enum State {
@@ -35,7 +31,7 @@ public record Member(
         logId,
         address,
         state,
-        /* startMillis= */ 0,
+        TargetPeriod.UNKNOWN,
         Advertisement.DEFAULT);
   }
 
@@ -65,21 +61,21 @@ public record Member(
         logId,
         address,
         state.compareTo(other.state) >= 0 ? state : other.state,
-        startMillis,
+        targetPeriod,
         advertisement.revision() >= other.advertisement.revision()
             ? advertisement
             : other.advertisement);
   }
 
   public Member withAdvertisement(Advertisement newAdvertisement) {
-    return new Member(id, logId, address, state, startMillis, newAdvertisement);
+    return new Member(id, logId, address, state, targetPeriod, newAdvertisement);
   }
 
   public Member withState(State newState) {
-    return new Member(id, logId, address, newState, startMillis, advertisement);
+    return new Member(id, logId, address, newState, targetPeriod, advertisement);
   }
 
-  public Member withStartMillis(long newStartMillis) {
-    return new Member(id, logId, address, state, newStartMillis, advertisement);
+  public Member withTargetPeriod(TargetPeriod newPeriod) {
+    return new Member(id, logId, address, state, newPeriod, advertisement);
   }
 }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,8 +26,8 @@ public final class View {
    */
   private static final int MAX_ROUTE_RANK = 2;
 
-  /** Members that start within this time may become targets in either order. */
-  private static final long MIN_START_GAP_MILLIS = 2000;
+  /** Covers the differences of clocks and of views, and the handoffs that are granted already. */
+  private static final long TARGET_PERIOD_TOLERANCE_MILLIS = 1000;
 
   public static final View EMPTY = new View(List.of());
 
@@ -34,6 +35,10 @@ public final class View {
   private final Map<Long, Member> membersByLogId = new HashMap<>();
   private final Placement placement;
   private final Placement holders;
+
+  /** The newest member of each name, in any state. */
+  private final Placement newestMembers;
+
   private final Set<Long> sealedLogIds = new TreeSet<>();
   private final long fingerprint;
 
@@ -41,6 +46,8 @@ public final class View {
     this.members = members.stream().sorted(MEMBER_ORDER).toList();
     members.forEach(member -> membersByLogId.put(member.logId(), member));
     holders = placeOn(View::mayHoldKeys);
+    Set<String> names = new HashSet<>();
+    newestMembers = placeOn(member -> names.add(member.name()));
     Placement targets = holders.selectMembers(member -> member.state() != Member.State.DRAINING);
     placement =
         targets.getMembers().isEmpty()
@@ -101,20 +108,33 @@ public final class View {
   }
 
   /**
-   * Returns whether a target with a higher score has run since before {@code member} started. In a
-   * quick deploy most members are joining, and this saves about one hop for each request
+   * Returns whether, throughout the target period of {@code member}, keys were placed on some
+   * member with a higher score or on its predecessor. In a quick deploy most members are joining,
+   * and this saves about one hop for each request
    * (journal/decisions/ownership/quick-deploy-routing.md).
    */
   private boolean hasNeverBeenTarget(long keyHash, Member member) {
-    for (Member higher = placement.findNextHigher(keyHash, member);
-        higher != null;
-        higher = placement.findNextHigher(keyHash, higher)) {
-      if (higher.startMillis() != 0
-          && higher.startMillis() + MIN_START_GAP_MILLIS <= member.startMillis()) {
-        return true;
+    TargetPeriod period = member.targetPeriod();
+    // The interval in which none of the higher members that were visited so far was a target.
+    long startMillis = period.startMillis();
+    long endMillis = period.endMillis() == 0 ? Long.MAX_VALUE : period.endMillis();
+    for (Member higher = newestMembers.findNextHigher(keyHash, member);
+        higher != null && period.startMillis() != 0;
+        higher = newestMembers.findNextHigher(keyHash, higher)) {
+      TargetPeriod higherPeriod = higher.targetPeriod();
+      if (higherPeriod.startMillis() == 0) {
+        continue;
+      }
+      if (higher.state().compareTo(Member.State.DRAINING) < 0) {
+        startMillis = Math.max(startMillis, higherPeriod.predecessorEndMillis());
+        if (higher.state() != Member.State.STANDBY) {
+          endMillis = Math.min(endMillis, higherPeriod.startMillis());
+        }
+      } else if (higherPeriod.startMillis() <= startMillis + TARGET_PERIOD_TOLERANCE_MILLIS) {
+        startMillis = Math.max(startMillis, higherPeriod.endMillis());
       }
     }
-    return false;
+    return startMillis - TARGET_PERIOD_TOLERANCE_MILLIS >= endMillis;
   }
 
   /** Returns the next member above {@code member} that may have received the key. */

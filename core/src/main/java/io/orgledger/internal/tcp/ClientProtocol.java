@@ -7,6 +7,7 @@ import com.google.protobuf.WireFormat;
 import io.orgledger.api.Limits;
 import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.TargetPeriod;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.ClientView;
@@ -45,7 +46,11 @@ public final class ClientProtocol {
                         entry.getGeneration(),
                         entry.getAddress(),
                         Member.State.values()[entry.getState()])
-                    .withStartMillis(entry.getStartMillis())
+                    .withTargetPeriod(
+                        new TargetPeriod(
+                            entry.getPredecessorEndMillis(),
+                            entry.getStartMillis(),
+                            entry.getEndMillis()))
                     .withAdvertisement(MemberCodec.fromRecord(entry.getAdvertisement())))
         .toList();
   }
@@ -63,7 +68,9 @@ public final class ClientProtocol {
               .setName(member.name())
               .setGeneration(member.generation())
               .setAddress(member.address())
-              .setStartMillis(member.startMillis())
+              .setPredecessorEndMillis(member.targetPeriod().predecessorEndMillis())
+              .setStartMillis(member.targetPeriod().startMillis())
+              .setEndMillis(member.targetPeriod().endMillis())
               .setState(member.state().ordinal()));
     }
     return builder.build();

@@ -24,7 +24,7 @@ class GossipTest implements Network {
   void skipsOwnAddressWhileLogOpens() {
     var clock = new TickClock(MembershipSettings.of("a", "a:1"));
     var localMember = new LocalMember("a", "a:1");
-    var table = new MemberTable();
+    var table = new MemberTable(() -> 0);
     var metrics = new Metrics();
     var overlay = new Overlay(localMember, table);
     var links = new PeerLinks(clock, localMember, table, metrics, this, logId -> {}, logId -> {});

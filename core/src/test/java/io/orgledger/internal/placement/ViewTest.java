@@ -141,20 +141,33 @@ class ViewTest {
     "JOINING:20 JOINING:30 JOINING:10 JOINING:40, 2 0",
     "JOINING:20 JOINED:30 JOINED:10 JOINED:10, 2 0",
     "JOINING:30 JOINING:20 JOINING:10 JOINING:40, 2 1 0",
-    "JOINING:10 JOINING:11 JOINING:30 JOINING:40, 1 0",
+    "JOINING:10 JOINING:10 JOINING:30 JOINING:40, 1 0",
     "JOINING JOINING:20 JOINING JOINING:40, 2 1 0",
-    "DRAINING:10 JOINING:20 JOINING:30 JOINING:40, 1 0 1"
+    "DRAINING:10 JOINING:20 JOINING:30 JOINING:40, 1 0 1",
+    "JOINING:30:20 JOINING:50:40 JOINED:10 JOINED:10, 0",
+    "JOINING:50:40 JOINING:30:20 JOINED:10 JOINED:10, 1 0",
+    "JOINING:30:20 JOINING:35:25 JOINED:10 JOINED:10, 2 0",
+    "JOINING:30:20 STANDBY:50:40 JOINED:10 JOINED:10, 0",
+    "JOINING:30:20 RETIRED:10:0:40 JOINED:10 JOINED:10, 0",
+    "JOINING:30:20 RETIRED:10:0:25 JOINED:10 JOINED:10, 2 0",
+    "JOINING:30:20 DRAINING:10:0:40 JOINED:10 JOINED:10, 1 0",
+    "JOINING:50:40 DRAINING:10:0:30 JOINING:55:45 JOINING:60:50, 0",
+    "DRAINING:10:0:40 DRAINING:10:0:30 JOINED:10 JOINED:10, 2 0 2"
   })
   void visitsPossibleHoldersOfKeyAndEndsAtTarget(String statesByRank, String expectedRanks) {
     long keyHash = 7;
     Placement placement = new View(createMembers(4)).getPlacement();
     List<Member> members = new ArrayList<>();
     for (Member member : placement.getMembers()) {
-      // A state may be followed by the member's start time in seconds.
+      // A state may be followed by three times in seconds: start, predecessor's end, and end.
       String[] fields =
           statesByRank.split(" ", -1)[placement.getRank(keyHash, member.name())].split(":", -1);
-      long startMillis = fields.length > 1 ? 1000 * Long.parseLong(fields[1]) : 0;
-      members.add(member.withState(Member.State.valueOf(fields[0])).withStartMillis(startMillis));
+      long[] timesMillis = new long[3];
+      for (int index = 1; index < fields.length; index++) {
+        timesMillis[index - 1] = 1000 * Long.parseLong(fields[index]);
+      }
+      var period = new TargetPeriod(timesMillis[1], timesMillis[0], timesMillis[2]);
+      members.add(member.withState(Member.State.valueOf(fields[0])).withTargetPeriod(period));
     }
     View view = new View(members);
 
