@@ -140,6 +140,7 @@ final class DeploySimulationOptions {
     startNanos = System.nanoTime();
     FleetSimulation simulation =
         new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));
+    simulation.recordMarkersInHeads();
     simulation.getStore().setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE);
     simulation.setTraffic(new Traffic(entry, keys));
     if (!warmUpPeriod.isZero()) {

@@ -1,5 +1,11 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.RequestCause;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -107,6 +113,29 @@ public final class FleetSimulation {
     load.start();
     world.runFor(WARM_UP_PERIOD);
     fleet.enableCpuCosts();
+  }
+
+  /**
+   * Sets {@code has_marker} in every head and keeps its ETag, as if each key had had a checkpoint
+   * or a move. Otherwise each takeover after a crash also reads the key's creation marker.
+   */
+  public void recordMarkersInHeads() {
+    for (int keyIndex = 0; keyIndex < settings.getKeyCount(); keyIndex++) {
+      getStore()
+          .getObjects()
+          .computeIfPresent(
+              ObjectNames.getHeadName(KeyNames.formatKey(keyIndex)), FleetSimulation::recordMarker);
+    }
+  }
+
+  private static Found recordMarker(String headName, Found found) {
+    try {
+      Head head = ObjectFormat.HEAD.decode(headName, found.body(), Head.parser());
+      Head marked = head.toBuilder().setHasMarker(true).build();
+      return new Found(ObjectFormat.HEAD.encode(marked, FeatureLevel.LEVEL_3), found.etag());
+    } catch (CorruptObjectException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   public Phase runSteadyLoad(Duration duration) {
