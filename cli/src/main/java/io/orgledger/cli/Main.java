@@ -129,6 +129,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("fsck", FsckCommand.class);
     subcommands.put("migrate", MigrateCommand.class);
     subcommands.put("rotate-peer-keys", RotatePeerKeysCommand.class);
+    subcommands.put("zonal", ZonalCommand.class);
     subcommands.put("bench", BenchCommand.class);
     subcommands.put("chaos", ChaosCommand.class);
     subcommands.put("check", CheckCommand.class);

@@ -61,7 +61,7 @@ final class DeploySimulationOptions {
       split = ",",
       paramLabel = "FAULT",
       description =
-          "Failures to inject after the deploy, in order: crash, pause, repeated-pause or third.")
+          "Failures to inject after the deploy, in order: crash, pause, repeated-pause or third; with --zonal also bucket-lost, bucket-slow or zone.")
   List<FleetSimulation.Fault> faults = new ArrayList<>();
 
   @Option(
@@ -119,6 +119,17 @@ final class DeploySimulationOptions {
       description = "Let no replica attach to a commit stream, for comparison.")
   boolean rootsOnly;
 
+  @Option(
+      names = "--zonal",
+      description = "Spread the replicas over three zones, each with an s3-express zonal bucket.")
+  boolean zonalEnabled;
+
+  @Option(
+      names = "--cpu-scale",
+      paramLabel = "FACTOR",
+      description = "Multiply the CPU costs of the reference machines. Default: 1.")
+  double cpuScale = 1;
+
   private final List<Phase> phases = new ArrayList<>();
   private long startNanos;
 
@@ -137,10 +148,17 @@ final class DeploySimulationOptions {
     int restarts =
         restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
     Flags.checkUsage(spec, restarts >= 0, "--restarts must not be negative, got " + restarts);
+    Flags.checkUsage(spec, cpuScale > 0, "--cpu-scale must be positive, got " + cpuScale);
+    Flags.checkUsage(spec, !zonalEnabled || !rootsOnly, "--zonal excludes --roots-only");
+    for (FleetSimulation.Fault fault : faults) {
+      Flags.checkUsage(
+          spec, zonalEnabled || !fault.isZonal(), "--faults " + fault + " needs --zonal");
+    }
     startNanos = System.nanoTime();
     FleetSimulation simulation =
-        new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT));
+        new FleetSimulation(seed, settings, Math.min(threadCount, MAX_THREAD_COUNT), zonalEnabled);
     simulation.recordMarkersInHeads();
+    simulation.setSlowdown(cpuScale);
     simulation.getStore().setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE);
     simulation.setTraffic(new Traffic(entry, keys));
     if (!warmUpPeriod.isZero()) {

@@ -37,6 +37,7 @@ public final class StoreBill {
     this.world = world;
     startNanos = world.getNanos();
     world.getStore().addRequestListener(this::addRequest);
+    world.getZones().getBuckets().forEach(zonal -> zonal.addRequestListener(this::addZonalRequest));
   }
 
   /** Discards the requests so far. */
@@ -68,6 +69,13 @@ public final class StoreBill {
     if (dollars > 0) {
       dollarsByCause.merge(classifyRequest(request), dollars, Double::sum);
     }
+  }
+
+  private void addZonalRequest(StoreRequest request) {
+    double dollars =
+        StorePrices.getZonalDollarsPerMillion(request.method().name()) / 1e6
+            + StorePrices.ZONAL_DOLLARS_PER_UPLOADED_GB * request.body().size() / 1e9;
+    dollarsByCause.merge(classifyRequest(request), dollars, Double::sum);
   }
 
   private RequestCause classifyRequest(StoreRequest request) {

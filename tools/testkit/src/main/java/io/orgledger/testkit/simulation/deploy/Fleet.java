@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
+import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -33,6 +34,7 @@ final class Fleet {
 
   private final SimulatedWorld world;
   private final ClusterSettings settings;
+  private final @Nullable FleetZones zones;
   private final RandomGenerator machineRandom;
   private final List<SimulatedReplica> allReplicas = new ArrayList<>();
   private final Map<String, Machine> machinesByName = new HashMap<>();
@@ -40,9 +42,15 @@ final class Fleet {
   private final long[] holderLogIds;
   private final @Nullable MoveCause[] moveCauses;
   private long moveCount;
+  private double totalSlowdown = 1;
 
   /** Starts the replicas, whose work takes no time until {@link #enableCpuCosts}. */
-  Fleet(SimulatedWorld world, FleetSettings fleetSettings, RandomGenerator machineRandom) {
+  Fleet(
+      SimulatedWorld world,
+      FleetSettings fleetSettings,
+      @Nullable FleetZones zones,
+      RandomGenerator machineRandom) {
+    this.zones = zones;
     this.world = world;
     this.machineRandom = machineRandom;
     EngineSettings engine = ClusterSettings.DEFAULT.engine();
@@ -71,8 +79,12 @@ final class Fleet {
   SimulatedReplica startReplica(String name) {
     SimulatedProcess process = world.startProcess(name);
     process.setMachine(Machine.UNLIMITED);
+    ClusterSettings zoneSettings =
+        zones == null
+            ? settings
+            : settings.withStream(StreamSettings.forZone("zone-" + zones.getZone(name)));
     SimulatedReplica replica =
-        new SimulatedReplica(world, name, process, settings, Counters.APPLICATION);
+        new SimulatedReplica(world, name, process, zoneSettings, Counters.APPLICATION);
     replica.setAcquisitionListener(
         key -> world.schedule(0, () -> recordMove(KeyNames.parseIndex(key), replica)));
     allReplicas.add(replica);
@@ -84,19 +96,30 @@ final class Fleet {
   }
 
   void scaleMachines(double slowdown) {
-    machinesByName.replaceAll(
-        (name, machine) -> new Machine(machine.costs(), machine.slowdown() * slowdown));
+    machinesByName.replaceAll((name, machine) -> scaleMachine(machine, slowdown));
+    totalSlowdown *= slowdown;
     enableCpuCosts();
   }
 
   /** Returns the machine of all processes with {@code name}. */
   Machine getMachine(String name) {
-    return machinesByName.computeIfAbsent(name, unused -> Machine.sampleReference(machineRandom));
+    return machinesByName.computeIfAbsent(
+        name, unused -> scaleMachine(Machine.sampleReference(machineRandom), totalSlowdown));
+  }
+
+  private static Machine scaleMachine(Machine machine, double slowdown) {
+    return new Machine(machine.costs(), machine.slowdown() * slowdown);
   }
 
   /** Returns the replicas whose processes run or are paused, oldest first. */
   List<SimulatedReplica> getLiveReplicas() {
     return allReplicas.stream().filter(replica -> replica.getProcess().isAlive()).toList();
+  }
+
+  List<SimulatedReplica> getReplicasOfZone(int zone) {
+    return getLiveReplicas().stream()
+        .filter(replica -> requireNonNull(zones).getZone(replica.getName()) == zone)
+        .toList();
   }
 
   /** Returns the replicas that are ready, oldest first. */

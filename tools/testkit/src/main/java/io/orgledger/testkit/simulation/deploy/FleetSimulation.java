@@ -10,6 +10,7 @@ import io.orgledger.testkit.simulation.RequestCause;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreBill;
+import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FleetSimulation {
   private static final Duration WARM_UP_PERIOD = Duration.ofSeconds(1);
+  private static final Duration SLOW_BUCKET_DELAY = Duration.ofMillis(200);
   private static final Duration PHASE_GAP = Duration.ofSeconds(1);
   private static final Duration PAUSE_PERIOD = Duration.ofSeconds(3);
 
@@ -39,12 +41,22 @@ public final class FleetSimulation {
     /** The replica of the previous pause, if there is one, stops for 3 s again. */
     REPEATED_PAUSE(Duration.ofSeconds(6)),
     /** Every third replica is killed. */
-    THIRD(Duration.ofSeconds(15));
+    THIRD(Duration.ofSeconds(15)),
+    /** One zonal bucket does not answer during the phase. */
+    BUCKET_LOST(Duration.ofSeconds(10)),
+    /** One zonal bucket answers 200 ms later during the phase. */
+    BUCKET_SLOW(Duration.ofSeconds(10)),
+    /** The replicas of one zone lose power, and its bucket does not answer any more. */
+    ZONE(Duration.ofSeconds(15));
 
     private final Duration period;
 
     Fault(Duration period) {
       this.period = period;
+    }
+
+    public boolean isZonal() {
+      return this == BUCKET_LOST || this == BUCKET_SLOW || this == ZONE;
     }
 
     @Override
@@ -99,12 +111,18 @@ public final class FleetSimulation {
    * change the run.
    */
   public FleetSimulation(long seed, FleetSettings settings, int threadCount) {
+    this(seed, settings, threadCount, /* hasZonalBuckets= */ false);
+  }
+
+  public FleetSimulation(
+      long seed, FleetSettings settings, int threadCount, boolean hasZonalBuckets) {
     this.settings = settings;
     world = new SimulatedWorld(seed);
     world.setThreadCount(threadCount);
     // The machines and writes of a seed then stay the same when the protocol changes.
     SplittableRandom random = new SplittableRandom(world.getRandom().nextLong());
-    fleet = new Fleet(world, settings, random.split());
+    fleet =
+        new Fleet(world, settings, hasZonalBuckets ? new FleetZones(world) : null, random.split());
     load = new Load(world, settings, fleet, random.split());
 
     load.preloadKeys();
@@ -153,6 +171,9 @@ public final class FleetSimulation {
     // writes.
     load.startPhase();
     world.runFor(PHASE_GAP);
+    if (fault.isZonal()) {
+      return runPhase(fault.toString(), () -> injectZonalFault(fault), null);
+    }
     List<SimulatedReplica> replicas = fleet.getReadyReplicas();
     List<SimulatedReplica> targets =
         fault == Fault.THIRD
@@ -176,6 +197,26 @@ public final class FleetSimulation {
           world.runFor(fault.period);
         },
         null);
+  }
+
+  private void injectZonalFault(Fault fault) {
+    boolean isSlow = fault == Fault.BUCKET_SLOW;
+    Runnable repair =
+        world
+            .getZones()
+            .getBucket(0)
+            .addRule(
+                request -> true,
+                isSlow ? StoreFault.NONE : StoreFault.TIME_OUT,
+                isSlow ? SLOW_BUCKET_DELAY : Duration.ZERO);
+    if (fault == Fault.ZONE) {
+      List<SimulatedReplica> targets = fleet.getReplicasOfZone(0);
+      load.reportFailure(targets);
+      targets.forEach(target -> target.getProcess().powerOff());
+    } else {
+      world.schedule(fault.period.toNanos(), repair);
+    }
+    world.runFor(fault.period);
   }
 
   /** Applies {@code fault} to the oldest replica that writes a stream. */
@@ -251,7 +292,7 @@ public final class FleetSimulation {
     fleet.getStreamWriters().forEach(replica -> replica.getProcess().setContention(factor));
   }
 
-  /** Multiplies the CPU costs on all machines so far by {@code factor}. */
+  /** Multiplies the CPU costs on all machines by {@code factor}. */
   public void setSlowdown(double factor) {
     fleet.scaleMachines(factor);
   }
