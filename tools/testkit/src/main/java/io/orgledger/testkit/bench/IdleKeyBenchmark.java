@@ -118,7 +118,11 @@ public final class IdleKeyBenchmark {
           settings.idleKeyCount,
           index ->
               writer.importKey(
-                  "idle-" + index, transaction -> Jobs.importJob(transaction, job, null)));
+                  "imported-" + index,
+                  transaction -> {
+                    Jobs.importJob(transaction, job, null);
+                    transaction.setPaused(false);
+                  }));
     }
     printLine(
         "import keys=%d seconds=%.1f",
@@ -132,15 +136,10 @@ public final class IdleKeyBenchmark {
     printLine("index seconds=%d held_keys=%d", indexTime.toSeconds(), probe.sumHeldKeys());
     List<Sample> samples = new ArrayList<>();
     try (OrgledgerClient client = deployment.createClient()) {
+      createKeys(client, "released-", FIRST_WRITES_PER_REPLICA);
       scheduleJobs(client);
+      createKeys(client, "active-", settings.activeKeyCount);
       int activeCount = countFleet(settings.activeKeyCount);
-      runForEachKey(
-          settings.activeKeyCount,
-          index ->
-              client.submit(
-                  Usage.newWrite(
-                      "active-" + index, "first", UsageEvent.of("setup", 1, Instant.now())),
-                  TIMEOUT));
       deployment.setLatencyModel(LatencyModel.S3_STANDARD);
       var load =
           new TimedWrites(
@@ -152,8 +151,9 @@ public final class IdleKeyBenchmark {
       long steadyNanos = EpochClock.getNanos();
       Thread.sleep(STEADY_PERIOD.toMillis());
       printLoad("steady", load, steadyNanos, "");
-      samples.addAll(measureFirstWrites(client, load));
+      samples.addAll(measureFirstWrites(client, load, "imported"));
       measureScan(client, load);
+      samples.addAll(measureFirstWrites(client, load, "released"));
       measureJobs(load);
       printLine(
           "heap held_keys=%d live_mb=%d",
@@ -174,6 +174,17 @@ public final class IdleKeyBenchmark {
       boolean hasAllInvoices = printLateness(reader);
       return verifyTotals(reader, samples) && hasAllInvoices && crashes.isEmpty();
     }
+  }
+
+  private void createKeys(OrgledgerClient client, String prefix, int countPerReplica)
+      throws InterruptedException {
+    UsageEvent event = UsageEvent.of("setup", 1, Instant.now());
+    runForEachKey(
+        countPerReplica,
+        index ->
+            client
+                .submit(Usage.newWrite(prefix + index, "first", event), TIMEOUT)
+                .thenAccept(WriteResult::requireValue));
   }
 
   private void scheduleJobs(OrgledgerClient client) throws InterruptedException {
@@ -204,7 +215,7 @@ public final class IdleKeyBenchmark {
             : SPREAD_WINDOW.plus(BURST_GAP).toMillis());
   }
 
-  private List<Sample> measureFirstWrites(OrgledgerClient client, TimedWrites load)
+  private List<Sample> measureFirstWrites(OrgledgerClient client, TimedWrites load, String keyKind)
       throws InterruptedException {
     long startNanos = EpochClock.getNanos();
     var writes =
@@ -212,13 +223,15 @@ public final class IdleKeyBenchmark {
             client,
             countFleet(FIRST_WRITE_RATE_PER_REPLICA),
             countFleet(FIRST_WRITES_PER_REPLICA),
-            number -> "idle-" + number);
+            number -> keyKind + "-" + number);
     writes.waitForAnswers();
+    // A key that was still in its first round was not idle.
+    Histogram latencies = writes.getLatencies(sample -> sample.round() > 1);
     printLoad(
-        "first_write",
+        "first_write_" + keyKind,
         load,
         startNanos,
-        formatHistogram("first", writes.getLatencies(sample -> true)));
+        formatHistogram("first", latencies) + " writes=" + latencies.getTotalCount());
     return writes.getSamples();
   }
 
@@ -230,7 +243,7 @@ public final class IdleKeyBenchmark {
         SCANNED_KEYS_PER_REPLICA,
         index ->
             client
-                .query("idle-" + (firstIndex + index), Usage.READ, Empty.INSTANCE)
+                .query("imported-" + (firstIndex + index), Usage.READ, Empty.INSTANCE)
                 .thenAccept(QueryResult::requireValue));
     long keysPerSecond =
         countFleet(SCANNED_KEYS_PER_REPLICA)

@@ -5,6 +5,9 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.due.DueIndex;
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.key.OwnershipSettings;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -209,6 +212,59 @@ class IdleKeyScenarioTest {
     scenario.world.runFor(Duration.ofSeconds(5));
 
     assertThat(keys).allMatch(key -> scenario.audit.getSavedDueMillis(key) == 0);
+  }
+
+  @Test
+  void holdsErasedKeyUntilItsLastSweep() {
+    SimulatedReplica replica = scenario.startReplica("a");
+    scenario.saveWrites(replica, 1);
+    scenario.saveWrite(replica, cluster.createWrite(KEY, Kind.ERASE, 0, 0, true));
+
+    scenario.world.runFor(Duration.ofMinutes(29));
+    assertThat(replica.holdsKey(KEY)).isTrue();
+
+    scenario.world.runFor(Duration.ofMinutes(2));
+    assertThat(scenario.getHead().hasIdle()).isTrue();
+    assertThat(scenario.getHead().getSnapshot().getCompletedErasure().getSweptVersion())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void holdsKeysBelowFeatureLevel3() {
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    cluster.setReleaseSampler(() -> SimulatedRelease.HOLDING);
+    SimulatedReplica replica = scenario.startReplica("a");
+    scenario.saveWrites(replica, 1);
+
+    scenario.world.runFor(IDLE_TIMEOUT.multipliedBy(5));
+
+    assertThat(replica.holdsKey(KEY)).isTrue();
+    assertThat(scenario.audit.getDueEntries()).isEmpty();
+  }
+
+  @Test
+  void releasesLeastRecentlyUsedKeysNearKeyLimit() {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    // Such a heap allows 40 keys.
+    var engine =
+        new EngineSettings(
+            defaults.log(),
+            OwnershipSettings.forHeap(40 << 12)
+                .withMaxLogBytes(1 << 20)
+                .withMaxMemoryBytes(1 << 20),
+            defaults.state());
+    Scenario small =
+        new Scenario(
+            new ClusterSettings(engine, ClusterSettings.DEFAULT.listInterval(), Duration.ZERO));
+    SimulatedReplica replica = small.startReplica("a");
+
+    for (int index = 0; index < 100; index++) {
+      small.saveWrite(replica, small.createWrite("org-" + index));
+      small.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(replica.getHeldKeyCount()).isBetween(29, 36);
+    assertThat(IntStream.range(71, 100)).allMatch(index -> replica.holdsKey("org-" + index));
   }
 
   private ClientWrite createTimer(String key, Duration delay) {
