@@ -257,7 +257,9 @@ public final class IdleKeyBenchmark {
     long startNanos = (firstDueMillis - BURST_GAP.toMillis()) * 1_000_000;
     EpochClock.sleepUntil(startNanos);
     long heldCount = probe.sumHeldKeys();
-    EpochClock.sleepUntil(getDueMillis(Integer.MAX_VALUE) * 1_000_000);
+    long burstNanos = getDueMillis(Integer.MAX_VALUE) * 1_000_000;
+    EpochClock.sleepUntil(burstNanos + BURST_GAP.toNanos());
+    printLoad("burst", load, burstNanos - SPREAD_WINDOW.toNanos(), "");
     FleetProbe.waitUntil(
         () -> probe.sumHeldKeys() <= countFleet(settings.activeKeyCount), TIMEOUT, "the releases");
     long seconds = (EpochClock.getNanos() - startNanos) / NANOS_PER_SECOND;
