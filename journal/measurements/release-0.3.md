@@ -48,5 +48,5 @@ Seeds from 81000000 at b94b91a6 acknowledged 3.5 million writes. None lost a wri
 | --- | --- |
 | 81001002, 81008931, 81011213 | The symptoms of [a head that is deleted during a takeover](../bugs/fixed/ownership/head-deleted-during-takeover.md), since fixed |
 | 81005392 | An edit on a holder whose clock was behind revived a job's run. [Fixed](../decisions/time/clocks.md) |
-| 81005380 | The host's clock and the store's were both 10 minutes behind, so a period end was rejected as in the future. The check now accepts that rejection in a run in which both clocks have shown such a time |
+| 81005380 | The host's clock and the store's were both 10 minutes behind, so a period end was rejected as in the future. The check now accepts the rejection of a period end or event in a run in which both clocks have shown its time as future |
 | 81012919 | A replica at its key limit refused a new key, which the check allows. The last attempt timed out first, and the check did not recognize that answer. It now requires the refusal of one further attempt |

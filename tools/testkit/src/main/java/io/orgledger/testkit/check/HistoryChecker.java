@@ -1,6 +1,5 @@
 package io.orgledger.testkit.check;
 
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.ledger.value.Rejections;
 import io.orgledger.testkit.history.HistoryReader;
 import io.orgledger.testkit.history.RunNames;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ public final class HistoryChecker {
   private final List<HistorySummary> recorders = new ArrayList<>();
   private @Nullable AuditCheck audit;
   private long uncertainWriteCount;
-  private boolean mayRejectPeriodEnd;
+  private Predicate<Attempt> isExcusedByClocks = attempt -> false;
 
   private HistoryChecker() {}
 
@@ -55,12 +55,12 @@ public final class HistoryChecker {
   /**
    * Checks the history of a simulation, which has one recorder and the webhook receiver.
    *
-   * @param mayRejectPeriodEnd whether the clocks of both a replica and the store have shown the
-   *     period end of the callers' invoices as a future time
+   * @param isExcusedByClocks whether two wrong clocks explain a rejected attempt
    */
-  public static Findings checkRecords(List<HistoryRecord> history, boolean mayRejectPeriodEnd) {
+  public static Findings checkRecords(
+      List<HistoryRecord> history, Predicate<Attempt> isExcusedByClocks) {
     var checker = new HistoryChecker();
-    checker.mayRejectPeriodEnd = mayRejectPeriodEnd;
+    checker.isExcusedByClocks = isExcusedByClocks;
     try {
       var recorder = new HistorySummary(history::forEach);
       checker.addSummary(recorder);
@@ -168,13 +168,10 @@ public final class HistoryChecker {
     return recordsByKey;
   }
 
-  private boolean isExpectedRejection(KeyRecords records, Attempt attempt) {
+  private static boolean isExpectedRejection(KeyRecords records, Attempt attempt) {
     String code = attempt.getErrorCode();
     return switch (attempt.getKind()) {
-      case INVOICE ->
-          code.equals(Rejections.ALREADY_EXISTS)
-              || (mayRejectPeriodEnd && code.equals(ErrorCodes.INVALID));
-      case PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
+      case INVOICE, PERIOD_INVOICE -> code.equals(Rejections.ALREADY_EXISTS);
       case TRANSACTION -> code.equals(Rejections.CONDITION_FAILED);
       case VOID, WRITE_OFF, COLLECT, DECLINE ->
           code.equals(Rejections.INVALID_STATUS)
@@ -192,7 +189,9 @@ public final class HistoryChecker {
     }
     uncertainWriteCount += records.getWrites().stream().filter(RecordedWrite::isUncertain).count();
     for (Attempt attempt : records.attempts) {
-      if (attempt.getOutcome() == Outcome.REJECTED && !isExpectedRejection(records, attempt)) {
+      if (attempt.getOutcome() == Outcome.REJECTED
+          && !isExpectedRejection(records, attempt)
+          && !isExcusedByClocks.test(attempt)) {
         records.addViolation(Property.RUN_HEALTH, "a valid request got %s", attempt);
       }
     }

@@ -1,8 +1,10 @@
 package io.orgledger.testkit.simulation.ledger;
 
 import io.orgledger.api.Empty;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Outbox.RetryPolicy;
 import io.orgledger.api.Query;
+import io.orgledger.internal.time.RetentionPeriods;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.check.Findings;
@@ -10,6 +12,7 @@ import io.orgledger.testkit.check.HistoryChecker;
 import io.orgledger.testkit.check.Property;
 import io.orgledger.testkit.history.FinalStateQuery;
 import io.orgledger.testkit.history.RunNames;
+import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.FinalState;
 import io.orgledger.testkit.history.proto.Header;
 import io.orgledger.testkit.history.proto.HistoryRecord;
@@ -27,6 +30,7 @@ import java.util.Map;
 public final class LedgerRun {
   private static final RunNames NAMES = new RunNames("m");
   private static final Query<Empty, FinalState> FINAL_STATE = FinalStateQuery.create(NAMES);
+  private static final Duration MAX_PERIOD_END_LEAD = Duration.ofMinutes(1);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** The time that a key with pending work may go without a saved write. */
@@ -109,9 +113,7 @@ public final class LedgerRun {
             .setIsQuiescent(true);
     history.add(HistoryRecord.newBuilder().setHeader(header).build());
     history.add(HistoryRecord.newBuilder().setSettledMicros(settledMillis * 1_000).build());
-    Findings findings =
-        HistoryChecker.checkRecords(
-            history, cluster.haveBothClocksPreceded(LedgerWorkload.EARLIEST_INVOICE_MILLIS));
+    Findings findings = HistoryChecker.checkRecords(history, this::isRejectedAsFuture);
     Violation.check(
         findings.countViolations() == 0,
         "ledger: %s",
@@ -121,6 +123,22 @@ public final class LedgerRun {
       counts.put(property, findings.getCheckedCount(property));
     }
     return counts;
+  }
+
+  /** Returns whether both clocks of a replica have shown the time of {@code attempt} as future. */
+  private boolean isRejectedAsFuture(Attempt attempt) {
+    // An attempt that does not record its time has none after the start.
+    long millis =
+        attempt.getTimeMillis() == 0 ? SimulatedWorld.START_WALL_MILLIS : attempt.getTimeMillis();
+    return switch (attempt.getKind()) {
+      case INVOICE, PERIOD_INVOICE ->
+          attempt.getErrorCode().equals(ErrorCodes.INVALID)
+              && cluster.haveBothClocksPreceded(millis - MAX_PERIOD_END_LEAD.toMillis());
+      case EVENT, PERIOD_EVENT ->
+          attempt.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW)
+              && cluster.haveBothClocksPreceded(millis - RetentionPeriods.FUTURE_MILLIS);
+      default -> false;
+    };
   }
 
   /** Returns all states at an instant at which none has pending work. */

@@ -37,9 +37,6 @@ final class LedgerWorkload {
   /** After every event, so that an invoice bills all that precede it in its key's history. */
   private static final long PERIOD_END_MILLIS = SimulatedWorld.START_WALL_MILLIS;
 
-  /** The ledger rejects a period end that is over a minute in the future. */
-  static final long EARLIEST_INVOICE_MILLIS = PERIOD_END_MILLIS - 60_000;
-
   private static final String CRON = "* * * * *";
 
   private final SimulatedWorld world;
