@@ -67,6 +67,7 @@ final class RoundStarter {
     private final long startNanos = scheduler.getNanos();
     private long hedgeDelayNanos;
     private boolean mayHedge;
+    private boolean hasWaitingCall;
     private boolean hedgedImmediately;
     private boolean needsUrgentCommit;
 
@@ -75,6 +76,13 @@ final class RoundStarter {
       previousLogId = ended.getLogId();
       idleMark = ended.findIdleMark();
       this.takeoverStartNanos = takeoverStartNanos;
+    }
+
+    /** Few puts of a handoff have a waiting call. The others are hedged only if they seem lost. */
+    private boolean isHedgeUseful() {
+      return cause != Cause.RELEASED
+          || hasWaitingCall
+          || scheduler.getNanos() - startNanos >= 2 * hedgeDelayNanos;
     }
 
     /** Should the put still land, its takeover releases the round (safety rule 4). */
@@ -107,6 +115,7 @@ final class RoundStarter {
      * @param needsCommit whether the call also waits for a request of the log after this put
      */
     void onCallWaiting(boolean needsCommit) {
+      hasWaitingCall = true;
       if (swap != null
           && mayHedge
           && cause == Cause.RELEASED
@@ -246,6 +255,7 @@ final class RoundStarter {
                   stored == null ? null : addKey(stored, rebaseState(stored, state), attempt));
             },
             onDeleted);
+    attempt.swap.restrictHedges(attempt::isHedgeUseful);
     return attempt;
   }
 

@@ -69,6 +69,28 @@ class HedgingScenarioTest {
         .hasSize(writeWaits ? 2 : 1);
   }
 
+  @Test
+  void repeatsHeadPutOfHandoffWithoutWaitingCallOnlyOnceItSeemsLost() {
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.saveWrites(a, 1);
+    List<Long> headPutNanos = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (!request.isPut(ObjectNames.HEAD_PREFIX)) {
+            return StoreFault.NONE;
+          }
+          headPutNanos.add(scenario.world.getNanos());
+          return headPutNanos.size() == 1 ? StoreFault.TIME_OUT : StoreFault.NONE;
+        });
+
+    a.drain(Scenario.TIMEOUT);
+    scenario.waitUntil(() -> b.holdsKey(Scenario.KEY));
+
+    assertThat(Duration.ofNanos(headPutNanos.get(1) - headPutNanos.get(0)))
+        .isBetween(Duration.ofMillis(150), Duration.ofMillis(250));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void hedgesHandoffAtOnceOnlyIfWriteWaits(boolean writeWaits) {
