@@ -188,6 +188,11 @@ public final class View {
     return placement;
   }
 
+  /** Returns whether a member is joining or draining. */
+  public boolean hasPlannedMoves() {
+    return holders.getMembers().stream().anyMatch(member -> member.state() != Member.State.JOINED);
+  }
+
   /** Returns the logs that are sealed and not retired, in ascending order. */
   public Set<Long> getSealedLogIds() {
     return Collections.unmodifiableSet(sealedLogIds);

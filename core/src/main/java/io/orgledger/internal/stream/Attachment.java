@@ -46,6 +46,9 @@ final class Attachment {
   int writesPerSecond;
   long lastMessageNanos;
 
+  /** Whether the latest slot had a new batch of this attachment. */
+  boolean isBatchExpected = true;
+
   private final MemoryBudget.Reservation reservation;
 
   /** The batches in {@code (rootLastBatch, lastReceivedBatch]}. */

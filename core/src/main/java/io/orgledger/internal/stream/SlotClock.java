@@ -41,8 +41,15 @@ final class SlotClock {
     return intervalNanos;
   }
 
-  void adaptInterval(GroupLoad load, long nowNanos) {
-    long costNanos = SECONDS.toNanos(MIN_WRITES_PER_PUT) / Math.max(1, load.writesPerSecond());
+  /**
+   * While {@code hasPlannedMoves}, the cost does not bound the interval: each move has a put of its
+   * own, and a write that meets one waits for a commit and that put.
+   */
+  void adaptInterval(GroupLoad load, boolean hasPlannedMoves, long nowNanos) {
+    long costNanos =
+        hasPlannedMoves
+            ? 0
+            : SECONDS.toNanos(MIN_WRITES_PER_PUT) / Math.max(1, load.writesPerSecond());
     long cpuNanos = NANOS_PER_ATTACHMENT * load.messageWeight() / GroupLoad.FULL_MESSAGE_WEIGHT;
     long targetNanos =
         Math.min(maxIntervalNanos, Math.max(MIN_INTERVAL_NANOS, Math.max(costNanos, cpuNanos)));

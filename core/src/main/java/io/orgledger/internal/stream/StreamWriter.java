@@ -171,7 +171,7 @@ final class StreamWriter {
     attachment.lastMessageNanos = scheduler.getEventNanos();
     if (!attachment.tryAppend(append)) {
       closeAttachment(attachment);
-    } else if (hasBatchOfEveryHolder()
+    } else if (hasBatchOfExpectedHolders()
         && mayStartSlot()
         && clock.tryAdvanceTick(scheduler.getNanos())) {
       putSegment();
@@ -180,10 +180,13 @@ final class StreamWriter {
     }
   }
 
-  /** Holders send ahead of the tick in case they are late, so the put need not wait for it. */
-  private boolean hasBatchOfEveryHolder() {
+  /**
+   * Holders send ahead of the tick in case they are late, so the put need not wait for it. A holder
+   * without a batch in the previous slot, such as a joiner with few keys, is not awaited.
+   */
+  private boolean hasBatchOfExpectedHolders() {
     for (Attachment attachment : attachments.values()) {
-      if (attachment.isOpen() && !attachment.hasNewBatch()) {
+      if (attachment.isOpen() && attachment.isBatchExpected && !attachment.hasNewBatch()) {
         return false;
       }
     }
@@ -191,7 +194,7 @@ final class StreamWriter {
   }
 
   void adaptInterval(GroupLoad load) {
-    clock.adaptInterval(load, scheduler.getNanos());
+    clock.adaptInterval(load, peers.getView().hasPlannedMoves(), scheduler.getNanos());
   }
 
   /**
@@ -340,6 +343,7 @@ final class StreamWriter {
     checkSlotStart(slot);
     Slot.Builder builder = Slot.newBuilder().setName(name);
     for (Attachment attachment : attachments.values()) {
+      attachment.isBatchExpected = attachment.hasNewBatch();
       if (attachment.hasSegmentPart()) {
         builder.addParts(attachment.takeSegmentPart());
       }

@@ -56,14 +56,7 @@ class StreamWriterTest {
           new SilentPeers(),
           StreamSettings.forZone(""),
           new Metrics());
-  private final AttachmentId attachment =
-      writer
-          .grantAttachment(
-              AttachRequest.newBuilder().setLogId(2).build(),
-              new MemoryBudget(1 << 20)
-                  .getAccount("batches", MemoryBudget.Priority.BACKGROUND)
-                  .createReservation())
-          .getAttachment();
+  private final AttachmentId attachment = grantAttachment(2);
 
   @Test
   void purgeWaitsForBatchThatArrivesAfterItsStart() {
@@ -82,6 +75,30 @@ class StreamWriterTest {
     assertThat(writer.hasEnded()).isFalse();
     appendBatch(2, /* rootLastBatch= */ 1, /* rootStartSlot= */ 1);
     assertThat(listSlotNumbers()).as("slots after a duplicate of batch 2").containsExactly(3L);
+  }
+
+  @Test
+  void startsSlotBeforeTickWithoutHolderThatHadNoBatchInPreviousSlot() {
+    grantAttachment(3);
+    appendBatch(1, /* rootLastBatch= */ 0, /* rootStartSlot= */ 0);
+    scheduler.runFor(Duration.ofMillis(12));
+
+    writer.receiveAppend(
+        attachment,
+        StreamAppend.newBuilder().addBatches(StreamBatch.newBuilder().setNumber(2)).build());
+    scheduler.runFor(Duration.ofMillis(1));
+
+    assertThat(listSlotNumbers()).containsExactly(0L, 1L);
+  }
+
+  private AttachmentId grantAttachment(long holderLogId) {
+    return writer
+        .grantAttachment(
+            AttachRequest.newBuilder().setLogId(holderLogId).build(),
+            new MemoryBudget(1 << 20)
+                .getAccount("batches", MemoryBudget.Priority.BACKGROUND)
+                .createReservation())
+        .getAttachment();
   }
 
   /** Delivers one batch, and lets the writer put its segment and delete the unpinned ones. */
