@@ -131,8 +131,11 @@ final class TakeoverTable implements Takeover.Host {
     List.copyOf(takeovers.values()).forEach(Takeover::runTick);
   }
 
-  /** Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. */
-  void receiveHint(PrefetchHint hint) {
+  /**
+   * Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. If
+   * {@code isHolderRefusing}, the seal is about 0.1 s away and the prefetch starts at once.
+   */
+  void receiveHint(PrefetchHint hint, boolean isHolderRefusing) {
     String key = hint.getKey();
     if (placement.isDraining()
         || !placement.getView().isLive(hint.getLogId())
@@ -146,7 +149,7 @@ final class TakeoverTable implements Takeover.Host {
       long hintNanos = scheduler.getNanos();
       suspectLogIds.add(hint.getLogId());
       takeover.deferStart(
-          HINT_TIMEOUT_NANOS,
+          isHolderRefusing ? 0 : HINT_TIMEOUT_NANOS,
           () -> suspectLogIds.contains(hint.getLogId()) && tryStartPrefetch(key, hintNanos));
     }
   }

@@ -319,7 +319,7 @@ public final class TransferCoordinator implements LocalKeys {
 
   @Override
   public void receivePrefetchHint(PrefetchHint hint) {
-    takeovers.receiveHint(hint);
+    takeovers.receiveHint(hint, membership.isRefusing(hint.getLogId()));
   }
 
   @Override
