@@ -5,6 +5,7 @@
 #
 #   REPLICAS, KEYS, RATE  the size of the run (16 replicas, 80,000 keys, 6,000 writes/s)
 #   KEY_SIZE_SCALE        the default of 1 preloads 32 GB, half of it request ids
+#   DISTRIBUTION          of the writes over the keys (uniform)
 #   WARM_UP, DURATION     override the times of the case
 #   REPORT_FILE           keeps the JSON report
 #   LAUNCHER, PRELOAD_DIRECTORY  see bench.sh
@@ -13,7 +14,8 @@ set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 # Otherwise each of the JVMs would size its thread pools for the whole machine.
 fleet=(--replicas "${REPLICAS:-16}" --keys "${KEYS:-80000}" --rate "${RATE:-6000}" --shards 2
-  --key-size-scale "${KEY_SIZE_SCALE:-1}" --distribution uniform --warm-up "${WARM_UP:-15s}"
+  --key-size-scale "${KEY_SIZE_SCALE:-1}" --distribution "${DISTRIBUTION:-uniform}"
+  --warm-up "${WARM_UP:-15s}"
   --replica-java-option=-XX:ActiveProcessorCount=2)
 fault=("${fleet[@]}" --fault-after 5s)
 deploy=("${fault[@]}" --duration "${DURATION:-130s}")
