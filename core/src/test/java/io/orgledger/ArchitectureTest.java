@@ -47,6 +47,7 @@ class ArchitectureTest {
           "format1",
           "execution",
           "placement",
+          "history",
           "stream",
           "log",
           "head",

@@ -58,19 +58,22 @@ public final class Flags {
     }
   }
 
-  /** Parses whole seconds: {@code 90}, {@code 90s}, {@code 5m} or {@code 1h}. */
+  /** Parses whole seconds: {@code 90}, {@code 90s}, {@code 5m}, {@code 1h} or {@code 35d}. */
   public static final class SecondsConverter implements ITypeConverter<Duration> {
-    private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})([smh]?)");
+    private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})([smhd]?)");
 
     @Override
     public Duration convert(String text) {
       Matcher matcher = FORMAT.matcher(text.strip());
       if (!matcher.matches()) {
         throw new TypeConversionException(
-            "expected whole seconds, minutes or hours, such as 90s or 5m, got '" + text + "'");
+            "expected whole seconds, minutes, hours or days, such as 90s or 5m, got '"
+                + text
+                + "'");
       }
+      String prefix = matcher.group(2).equals("d") ? "P" : "PT";
       return Duration.parse(
-          "PT" + matcher.group(1) + (matcher.group(2).isEmpty() ? "s" : matcher.group(2)));
+          prefix + matcher.group(1) + (matcher.group(2).isEmpty() ? "s" : matcher.group(2)));
     }
   }
 }

@@ -141,6 +141,14 @@ final class ReplicaOptions {
   boolean weightFixed;
 
   @Option(
+      names = "--history-retention",
+      paramLabel = "DURATION",
+      converter = Flags.SecondsConverter.class,
+      description =
+          "How long change records are kept, such as 90d or 12h; 0 keeps none. Default: 35d.")
+  @Nullable Duration historyRetention;
+
+  @Option(
       names = "--stall-tolerance-ms",
       paramLabel = "MS",
       description =
@@ -198,6 +206,9 @@ final class ReplicaOptions {
     }
     if (weight != null) {
       builder.setWeight(weight);
+    }
+    if (historyRetention != null) {
+      builder.setHistoryRetention(historyRetention);
     }
     if (stallToleranceMillis != null) {
       builder.setStallTolerance(Duration.ofMillis(stallToleranceMillis));

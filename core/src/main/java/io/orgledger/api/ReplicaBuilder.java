@@ -9,6 +9,7 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.Format1Claim;
 import io.orgledger.internal.execution.ScheduleStatus;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException}. Not thread-safe.
  */
 public final class ReplicaBuilder {
+  private static final Duration MAX_HISTORY_RETENTION = Duration.ofDays(36_500);
+
   private static final int MAX_REPLICA_NAME_BYTES = 255;
 
   /** With 512 MB, the request-id filters of 5,000 keys at 375 writes/s need more than a quarter. */
@@ -71,6 +74,7 @@ public final class ReplicaBuilder {
 
   private String zone = "";
   private LogSettings logSettings = LogSettings.DEFAULT;
+  private HistorySettings historySettings = HistorySettings.DISABLED;
   private OwnershipSettings ownershipSettings =
       OwnershipSettings.forHeap(Runtime.getRuntime().maxMemory());
   private long pageCacheBytes = Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR;
@@ -357,6 +361,21 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets how long the change record of each write is kept; zero records nothing. Default: 35 days.
+   * Give all replicas the same value: records expire by the longest retention of any member. See
+   * docs/history.md.
+   */
+  public ReplicaBuilder setHistoryRetention(Duration retention) {
+    if (retention.isNegative() || retention.compareTo(MAX_HISTORY_RETENTION) > 0) {
+      throw new IllegalArgumentException(
+          "retention must be from 0 to %d days, got %s"
+              .formatted(MAX_HISTORY_RETENTION.toDays(), retention));
+    }
+    historySettings = HistorySettings.DEFAULT.withRetentionMillis(retention.toMillis());
+    return this;
+  }
+
+  /**
    * Sets the longest stall of a peer that this replica never takes for a failure, from 600 ms to
    * the default of 1 second. Give all replicas the same value. A lower one shortens the failover
    * after a pause, a partition or a power loss by the difference, but a longer stall then moves all
@@ -449,6 +468,7 @@ public final class ReplicaBuilder {
             logSettings.withStream(StreamSettings.forZone(zone)),
             ownershipSettings,
             StateSettings.DEFAULT.withCacheBytes(pageCacheBytes),
-            memoryBudgetBytes));
+            memoryBudgetBytes,
+            historySettings));
   }
 }

@@ -6,12 +6,13 @@ import io.orgledger.internal.base.Text;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies a write within its key, so that a retry is applied once. Only a 96-bit fingerprint of
- * the id's text is sent and stored.
+ * Identifies a write within its key, so that a retry is applied once. Ids are compared by a 96-bit
+ * fingerprint of their text. Only the change history keeps the text itself.
  *
  * <p>An id is matched for 24 hours after its write, whatever the timestamps. With the same
  * timestamp it is matched for 35 days from that timestamp, and then rejected with {@link
@@ -22,8 +23,18 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprintHigh the first 64 bits of the fingerprint
  * @param fingerprintLow the other 32 bits
  * @param timestampMillis when the request originated, in epoch milliseconds, or null
+ * @param text the id's text if it is known; not part of {@link #equals}
  */
-public record RequestId(long fingerprintHigh, int fingerprintLow, @Nullable Long timestampMillis) {
+public record RequestId(
+    long fingerprintHigh,
+    int fingerprintLow,
+    @Nullable Long timestampMillis,
+    @Nullable String text) {
+  /** Creates an id whose text is unknown. */
+  public RequestId(long fingerprintHigh, int fingerprintLow, @Nullable Long timestampMillis) {
+    this(fingerprintHigh, fingerprintLow, timestampMillis, null);
+  }
+
   /**
    * Returns an id that is remembered for 24 hours. A later retry is applied again.
    *
@@ -57,7 +68,20 @@ public record RequestId(long fingerprintHigh, int fingerprintLow, @Nullable Long
     Text.checkIdentifier("request id", id, Limits.MAX_NAME_BYTES);
     HashValue128 hash = Hashing.xxh3_128().hashBytesTo128Bits(id.getBytes(StandardCharsets.UTF_8));
     return new RequestId(
-        hash.getMostSignificantBits(), (int) hash.getLeastSignificantBits(), timestampMillis);
+        hash.getMostSignificantBits(), (int) hash.getLeastSignificantBits(), timestampMillis, id);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RequestId id
+        && fingerprintHigh == id.fingerprintHigh
+        && fingerprintLow == id.fingerprintLow
+        && Objects.equals(timestampMillis, id.timestampMillis);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(fingerprintHigh);
   }
 
   @Override

@@ -35,6 +35,8 @@ public record Problem(Kind kind, @Nullable String key, String description) {
     BUCKET_VERSIONING,
     /** A zonal bucket that fails, and that erasures wait for. */
     ZONAL_BUCKET,
+    /** The archive of the change history cannot be written or maintained. */
+    HISTORY,
     PAUSED_IMPORTS;
 
     public String getLabel() {

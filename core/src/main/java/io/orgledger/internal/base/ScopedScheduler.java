@@ -1,6 +1,8 @@
 package io.orgledger.internal.base;
 
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A scheduler whose tasks do not run once a {@link Lifetime} has been closed. */
@@ -66,5 +68,11 @@ public final class ScopedScheduler implements Scheduler {
   @Override
   public Cancellable scheduleUrgently(long delayNanos, Runnable task) {
     return delegate.scheduleUrgently(delayNanos, lifetime.bindTask(task));
+  }
+
+  @Override
+  public <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
+    delegate.computeAsync(
+        computation, result -> lifetime.bindTask(() -> callback.accept(result)).run());
   }
 }

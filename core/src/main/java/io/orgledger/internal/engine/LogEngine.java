@@ -2,10 +2,13 @@ package io.orgledger.internal.engine;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.history.ArchiveMaintainer;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.key.RoundHistory;
 import io.orgledger.internal.log.FencedUploadStore;
@@ -44,6 +47,7 @@ final class LogEngine {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogEngine.class);
 
   private final Scheduler scheduler;
+  private final TimeSource timeSource;
   private final Membership membership;
   private final Listener listener;
   private final EngineSettings settings;
@@ -102,6 +106,7 @@ final class LogEngine {
       MemoryBudget memory,
       Listener listener) {
     this.scheduler = scheduler;
+    this.timeSource = timeSource;
     this.stores = stores;
     this.streams = streams;
     this.membership = membership;
@@ -123,6 +128,7 @@ final class LogEngine {
             "pinned_pages");
 
     stateStore.setLogConfirmation(uploads);
+    stateStore.setCaptureMode(() -> settings.history().getCaptureMode(store.getFeatureLevel()));
     writeSizeLimit = new WriteSizeLimit(scheduler, store, metrics);
     stateStore.setSizeProbe(writeSizeLimit);
     history = new RoundHistory(metrics, listener::onKeyAcquired, listener::onKeyLost);
@@ -173,6 +179,8 @@ final class LogEngine {
             stores,
             streams,
             settings.log(),
+            settings.history(),
+            () -> timeSource.readTime().earliestMillis(),
             memory,
             metrics,
             new WriterListener());
@@ -180,13 +188,29 @@ final class LogEngine {
     KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
     TransferCoordinator mover = moverFactory.apply(writer, keys);
     current = new OpenLog(writer, keys, mover);
-    writer.commitRoot(
+    Runnable onSaved =
         () -> {
           onOpen.run();
           if (current != null && current.mover() == mover) {
             startServing(mover);
+            startArchiveMaintenance(writer);
           }
-        });
+        };
+    writer.getChanges().start(() -> writer.commitRoot(onSaved));
+  }
+
+  private void startArchiveMaintenance(LogWriter writer) {
+    Lifetime lifetime = writer.getLifetime();
+    new ArchiveMaintainer(
+            writer.getLogId(),
+            new ScopedScheduler(scheduler, lifetime),
+            stores.createClient(Priority.BACKGROUND, lifetime),
+            writer.getChanges(),
+            membership::getView,
+            () -> stateStore.getClock().readTime().retentionMillis(),
+            memory.getAccount("history", MemoryBudget.Priority.BACKGROUND, lifetime),
+            metrics.createScopedView(lifetime))
+        .start();
   }
 
   /** Discards the log's keys and unsaved writes, and routes their requests again. */

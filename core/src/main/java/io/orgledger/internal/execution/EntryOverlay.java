@@ -139,6 +139,10 @@ final class EntryOverlay implements StoredEntries {
     }
   }
 
+  PagePins getPins() {
+    return pins;
+  }
+
   /** Returns the size of the names and values that are set. */
   long getWrittenBytes() {
     return writtenBytes;

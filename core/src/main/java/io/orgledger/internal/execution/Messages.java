@@ -50,6 +50,9 @@ public final class Messages {
             .setRequestHash(toStoredHash(write.requestHash(), write.storesResult()))
             .setDiscardsResult(!write.storesResult())
             .setSubmissionId(submissionId);
+    if (requestId.text() != null) {
+      request.setIdText(ByteString.copyFromUtf8(requestId.text()));
+    }
     if (requestId.timestampMillis() != null) {
       request.setIdTimestampMillis(requestId.timestampMillis());
     }

@@ -68,6 +68,10 @@ final class MonitoredOperation<V extends StateReader> {
     nextFailureLogNanos = nextSlowLogNanos;
   }
 
+  String getName() {
+    return operation.getName();
+  }
+
   int getVersion() {
     return operation.getVersion();
   }

@@ -224,9 +224,7 @@ final class RequestRunner {
       if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
         throw e;
       }
-      result =
-          SavedRejections.applyRejection(
-              state, request, storedRound, e, transaction.time.latestMillis());
+      result = SavedRejections.applyRejection(state, request, storedRound, e, transaction.time);
       rejected = true;
     }
     if (result == null) {

@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.StoredRejection;
+import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.time.TimeInterval;
 import java.util.List;
 
 /**
@@ -21,17 +24,26 @@ final class SavedRejections {
 
   /** Applies the write that saves {@code rejection} under the id, and returns its result. */
   static ByteString applyRejection(
-      KeyState state, Request request, long round, RejectedException rejection, long nowMillis) {
+      KeyState state, Request request, long round, RejectedException rejection, TimeInterval time) {
     ByteString result =
         StoredRejection.newBuilder()
             .setCode(Writes.truncateError(rejection.getCode()))
             .setMessage(Writes.truncateError(rejection.getMessage()))
             .build()
             .toByteString();
+    var origin =
+        new CapturedChange.Origin(
+            request.getOperation(),
+            request.getOperationVersion(),
+            request.getInput(),
+            request,
+            result,
+            /* isRejected= */ true);
+    state.captureChange(origin, List.of(), time.earliestMillis(), new PagePins());
     state.applyWrite(
         List.of(),
         List.of(StoredRequest.of(request, result, /* rejected= */ true, round)),
-        nowMillis,
+        time.latestMillis(),
         state.getNextDueMillis());
     return result;
   }

@@ -22,6 +22,7 @@ import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
+import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.time.TimeInterval;
@@ -368,7 +369,11 @@ class StateTransaction extends StateReader implements Transaction {
    * Applies a command's changes, and saves {@code requests}. Everything that can miss a page or
    * reject comes before the calls that change the state.
    */
-  final void applyWithinLimits(ByteString result, List<StoredRequest> requests, PagePins pins) {
+  final void applyWithinLimits(
+      ByteString result,
+      List<StoredRequest> requests,
+      CapturedChange.Origin origin,
+      PagePins pins) {
     long nextDueMillis = computeNextDueMillis();
     long delayStartMillis = computeDelayStartMillis();
     List<Mutation> mutations = overlay.getMutations();
@@ -378,6 +383,7 @@ class StateTransaction extends StateReader implements Transaction {
       throw new RejectedException(ErrorCodes.LIMIT_EXCEEDED, violation);
     }
     pins.checkWriteAdmitted(mutations, result);
+    state.captureChange(origin, mutations, nowMillis, pins);
     state.applyWrite(mutations, requests, time.latestMillis(), nextDueMillis);
     state.setDelayStartMillis(delayStartMillis);
   }
@@ -386,7 +392,9 @@ class StateTransaction extends StateReader implements Transaction {
   final void applyBookkeeping() {
     long nextDueMillis = computeNextDueMillis();
     long delayStartMillis = computeDelayStartMillis();
-    state.applyWrite(overlay.getMutations(), List.of(), nowMillis, nextDueMillis);
+    List<Mutation> mutations = overlay.getMutations();
+    state.captureChange(CapturedChange.Origin.BOOKKEEPING, mutations, nowMillis, overlay.getPins());
+    state.applyWrite(mutations, List.of(), nowMillis, nextDueMillis);
     state.setDelayStartMillis(delayStartMillis);
   }
 

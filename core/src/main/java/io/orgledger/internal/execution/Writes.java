@@ -7,6 +7,7 @@ import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.page.WriteRefusedException;
 import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.tree.WriteTooLargeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +46,16 @@ final class Writes {
                       request.getDiscardsResult() ? ByteString.EMPTY : result,
                       /* rejected= */ false,
                       round));
+      var origin =
+          new CapturedChange.Origin(
+              command.getName(),
+              command.getVersion(),
+              input,
+              request,
+              requests.isEmpty() ? ByteString.EMPTY : requests.get(0).result(),
+              /* isRejected= */ false);
       try {
-        transaction.applyWithinLimits(result, requests, pins);
+        transaction.applyWithinLimits(result, requests, origin, pins);
       } catch (PageMissException e) {
         ReadLimit.checkPages(pins);
         throw e;

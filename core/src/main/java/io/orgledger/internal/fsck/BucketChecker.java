@@ -72,7 +72,11 @@ public final class BucketChecker {
 
   public void start(Runnable onDone) {
     logs.checkAll(
-        getListingCount(), () -> checkMembers(() -> checkProbes(() -> checkKeys(onDone))));
+        getListingCount(),
+        () ->
+            checkMembers(
+                () ->
+                    checkProbes(() -> checkKeys(() -> new HistoryChecker(run).checkAll(onDone)))));
   }
 
   public Totals getTotals() {

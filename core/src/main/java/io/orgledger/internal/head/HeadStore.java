@@ -2,6 +2,7 @@ package io.orgledger.internal.head;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.proto.Snapshot;
@@ -56,6 +57,7 @@ public final class HeadStore {
             .setLogId(logId)
             .setHasMarker(previous.getHasMarker())
             .setIdsHaveRounds(store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3))
+            .setChanges(ended.isListed() ? ByteString.EMPTY : previous.getChanges())
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)
             .build();

@@ -1,8 +1,10 @@
 package io.orgledger.internal.head;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.state.KeyState;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NextRound {
   /** The head without its snapshot. */
-  final Head head;
+  Head head;
 
   final @Nullable String previousEtag;
   final long startVersion;
@@ -26,6 +28,16 @@ public final class NextRound {
     startDueMillis = finalState.getNextDueMillis();
     isListed = ended.isListed();
     idleMark = ended.findIdleMark();
+  }
+
+  /** Returns whether a log offers the key until a later round's acquire is saved. */
+  public boolean hasCustodian() {
+    return isListed;
+  }
+
+  /** Replaces the head's change records by the result of {@code packer}, just before the put. */
+  public void packChanges(BiFunction<Head, @Nullable String, ByteString> packer) {
+    head = head.toBuilder().setChanges(packer.apply(head, previousEtag)).build();
   }
 
   public String getKey() {

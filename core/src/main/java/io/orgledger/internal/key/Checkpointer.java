@@ -134,12 +134,15 @@ final class Checkpointer {
   boolean isBackpressured(HeldKey held) {
     // After a failed checkpoint only small writes are admitted; admitsFiring checks the exact size.
     long writeBytes = held.checkpointFailed ? 0 : settings.checkpointBytes() / 16;
-    return evictor.isMemoryFull() || !backlog.admitsWrite(held, writeBytes, /* overheadBytes= */ 0);
+    return evictor.isMemoryFull()
+        || !log.getChanges().admitsWrite(writeBytes)
+        || !backlog.admitsWrite(held, writeBytes, /* overheadBytes= */ 0);
   }
 
   /** The writes of keys that are not due count as states, so their limit applies too. */
   boolean admitsWrite(HeldKey held, long writeBytes, long overheadBytes) {
     return (LogBacklog.isSmallWrite(writeBytes, overheadBytes) || !evictor.isMemoryFull())
+        && log.getChanges().admitsWrite(writeBytes)
         && backlog.admitsWrite(held, writeBytes, overheadBytes);
   }
 
@@ -375,7 +378,9 @@ final class Checkpointer {
 
   private void saveCheckpoint(HeldKey held, Checkpoint checkpoint, boolean hasPages) {
     long version = checkpoint.snapshot().getBuffer().getLastVersion();
-    held.getListing().runAfterSave(version, () -> writeHead(held, checkpoint, version, hasPages));
+    Runnable put = () -> writeHead(held, checkpoint, version, hasPages);
+    // The head's change records are in no log before the acquire (safety rule 49).
+    held.getListing().runAfterAcquire(() -> held.getListing().runAfterSave(version, put));
   }
 
   private void writeHead(HeldKey held, Checkpoint checkpoint, long version, boolean hasPages) {

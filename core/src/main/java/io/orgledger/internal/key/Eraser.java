@@ -3,6 +3,7 @@ package io.orgledger.internal.key;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.history.ErasureWatcher;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.state.KeyState;
@@ -28,6 +29,7 @@ final class Eraser {
 
   private final Checkpointer checkpointer;
   private final FleetPurger purger;
+  private final ErasureWatcher archive;
   private final PageSweeper pageSweeper;
   private final SweepSchedule sweeps;
   private final Metrics.Counter completionCount;
@@ -39,6 +41,7 @@ final class Eraser {
     final KeyState state;
     long startedVersion;
     long completedVersion;
+    boolean isAwaitingArchive;
 
     Entry(KeyState state) {
       this.state = state;
@@ -51,10 +54,12 @@ final class Eraser {
       Scheduler scheduler,
       Checkpointer checkpointer,
       FleetPurger purger,
+      ErasureWatcher archive,
       PageSweeper pageSweeper,
       Metrics metrics) {
     this.checkpointer = checkpointer;
     this.purger = purger;
+    this.archive = archive;
     this.pageSweeper = pageSweeper;
     sweeps = new SweepSchedule(scheduler);
     completionCount = metrics.getCounter("erasures_completed_total");
@@ -134,7 +139,7 @@ final class Eraser {
     List<HeldKey> checkpoints = new ArrayList<>();
     entries.forEach(
         (held, entry) -> {
-          if (held.isReleaseRequested()) {
+          if (held.isReleaseRequested() || entry.isAwaitingArchive) {
             return;
           }
           KeyState.ErasureStep step = entry.state.advanceErasure(held.getRound());
@@ -143,7 +148,7 @@ final class Eraser {
           } else if (step instanceof KeyState.PurgeLogs purge
               && !purging
               && purges.size() < MAX_PURGED_KEY_COUNT) {
-            purges.put(held, purge);
+            purges.put(held, addArchiveWait(held, entry, purge));
           }
         });
     checkpoints.forEach(checkpointer::forceCheckpoint);
@@ -172,6 +177,22 @@ final class Eraser {
       state.recordLastSweep(sweep.version());
       checkpointer.forceCheckpoint(held);
     }
+  }
+
+  /** Safety rule 52: the logs have archived their records of the key once they are purged. */
+  private KeyState.PurgeLogs addArchiveWait(HeldKey held, Entry entry, KeyState.PurgeLogs purge) {
+    long erasureTime = entry.state.getErasure().getChangeTime();
+    Runnable onErased =
+        () -> {
+          entry.isAwaitingArchive = false;
+          purge.onPurged().run();
+        };
+    return new KeyState.PurgeLogs(
+        purge.version(),
+        () -> {
+          entry.isAwaitingArchive = true;
+          archive.awaitErasure(held.getKey(), erasureTime, onErased);
+        });
   }
 
   /** Safety rule 9: a sealed log may drop a key only after a later round's acquire is saved. */

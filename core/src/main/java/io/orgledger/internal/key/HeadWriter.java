@@ -7,11 +7,13 @@ import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.head.NextRound;
+import io.orgledger.internal.history.ChangeLog;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.KeyState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ public final class HeadWriter {
   private final Router router;
   private final FairScheduler fairScheduler;
   private final MemoryBudget memory;
+  private final ChangeLog changes;
   private final Metrics.Counter savedWriteCount;
   private final Metrics.Counter headWriteCount;
 
@@ -44,12 +47,14 @@ public final class HeadWriter {
       Router router,
       FairScheduler fairScheduler,
       MemoryBudget memory,
+      ChangeLog changes,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.runner = runner;
     this.router = router;
     this.fairScheduler = fairScheduler;
     this.memory = memory;
+    this.changes = changes;
     savedWriteCount = metrics.getCounter("saved_writes_total");
     headWriteCount = metrics.getCounter("takeover_writes_total");
   }
@@ -63,6 +68,7 @@ public final class HeadWriter {
     private final NextRound next;
     private final KeyState state;
     private final Map<Call, Completed> outcomes = new LinkedHashMap<>();
+    private final List<ChangeLog.HeadWrite> changedWrites = new ArrayList<>();
     private long resultBytes;
 
     private Writes(NextRound next, KeyState state) {
@@ -75,6 +81,10 @@ public final class HeadWriter {
      * Returns the pins of that write if it has missed a page, and null otherwise.
      */
     public @Nullable PagePins runWrites(List<Call> calls) {
+      // Only the custodian's offers bring a record from a head to a log (safety rule 49).
+      if (changes.recordsWrites() && !(next.hasCustodian() && changes.admitsWrite(0))) {
+        return null;
+      }
       long firstNanos = scheduler.getNanos();
       for (Call call : calls) {
         if (!call.isWrite() || call.isAnswered()) {
@@ -82,6 +92,7 @@ public final class HeadWriter {
         }
         long startNanos = scheduler.getNanos();
         if (startNanos - firstNanos > MAX_RUN_NANOS
+            || call.request.getCausalTime() != 0
             || !fitsHead(call.request.getInput().size())
             || !fairScheduler.mayRunDirectly(startNanos)) {
           return null;
@@ -94,6 +105,9 @@ public final class HeadWriter {
           return pins;
         } else if (completed.response().getStatus() == Status.STATUS_SAVED) {
           outcomes.put(call, completed);
+          changedWrites.add(
+              new ChangeLog.HeadWrite(
+                  state.getVersion(), state.getNextDueMillis(), state.takeChange()));
           resultBytes += completed.response().getResult().size();
         } else if (completed.response().getStatus() != Status.STATUS_DUPLICATE) {
           return null;
@@ -104,6 +118,18 @@ public final class HeadWriter {
 
     private boolean fitsHead(long writeBytes) {
       return state.getLogBytes() + resultBytes + writeBytes <= MAX_BYTES;
+    }
+
+    /** Returns false if the state must be replayed without these writes. */
+    public boolean fitsChanges() {
+      return changes.fitsHead(changedWrites);
+    }
+
+    /** Gives the writes their causal times, and adds their change records to the head. */
+    public void packChanges() {
+      next.packChanges(
+          (head, previousEtag) ->
+              changes.packHeadChanges(head, previousEtag, state, changedWrites));
     }
 
     public boolean isEmpty() {

@@ -12,6 +12,7 @@ import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.NextRound;
 import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.history.ErasureWatcher;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
@@ -153,7 +154,12 @@ public final class KeyTable {
             metrics);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     var pageSweeper = new PageSweeper(scheduler, backgroundStore, stateStore);
-    eraser = new Eraser(scheduler, checkpointer, purger, pageSweeper, metrics);
+    var archive =
+        new ErasureWatcher(
+            new ScopedScheduler(scheduler, lifetime),
+            backgroundStore,
+            log.getChanges().getSettings());
+    eraser = new Eraser(scheduler, checkpointer, purger, archive, pageSweeper, metrics);
     var logScheduler = new ScopedScheduler(scheduler, lifetime);
     var expiredResults = new ExpiredResultRemover(logScheduler, loader, checkpointer);
     format1Erasures =
@@ -208,7 +214,8 @@ public final class KeyTable {
             fairScheduler,
             settings,
             memory);
-    headWriter = new HeadWriter(scheduler, runner, router, fairScheduler, memory, metrics);
+    headWriter =
+        new HeadWriter(scheduler, runner, router, fairScheduler, memory, log.getChanges(), metrics);
     idleKeys =
         new IdleKeySelector(
             scheduler,

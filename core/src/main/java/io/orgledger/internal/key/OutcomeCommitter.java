@@ -43,7 +43,7 @@ final class OutcomeCommitter {
         () -> {
           held.recordCommitWait(Math.max(0, scheduler.getEventNanos() - nowNanos));
           if (call != null) {
-            router.completeCall(call, response);
+            router.completeCall(call, addCausalTime(call, listing, response));
           }
           if (afterSave != null) {
             afterSave.run();
@@ -74,6 +74,13 @@ final class OutcomeCommitter {
         log.confirmOpen(onOpen);
       }
     }
+  }
+
+  /** Safety rule 46. The key's time is at least that of the write, and of a duplicate's first. */
+  private static Response addCausalTime(Call call, LogKeyEntry listing, Response response) {
+    return call.request.getCausalTime() == 0
+        ? response
+        : response.toBuilder().setCausalTime(listing.getChangeTime()).build();
   }
 
   /** Such a duplicate is confirmed like a read, since a later holder may have erased the key. */

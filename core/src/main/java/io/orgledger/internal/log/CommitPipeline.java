@@ -2,9 +2,11 @@ package io.orgledger.internal.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.history.ChangeLog;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.HedgePolicy;
@@ -31,6 +33,7 @@ final class CommitPipeline {
   private final Scheduler scheduler;
   private final Lifetime lifetime;
   private final RunSet runSet;
+  private final ChangeLog changes;
   private final RootWriter rootWriter;
   private final HedgePolicy hedging;
   private final CommitPacer pacer;
@@ -75,6 +78,7 @@ final class CommitPipeline {
       Lifetime lifetime,
       LogSettings settings,
       RunSet runSet,
+      ChangeLog changes,
       RootWriter rootWriter,
       HedgePolicy hedging,
       StreamService streams,
@@ -82,6 +86,7 @@ final class CommitPipeline {
     this.scheduler = scheduler;
     this.lifetime = lifetime;
     this.runSet = runSet;
+    this.changes = changes;
     this.rootWriter = rootWriter;
     this.hedging = hedging;
     pacer = new CommitPacer(settings, scheduler.getNanos());
@@ -238,6 +243,7 @@ final class CommitPipeline {
     commitCallbacks = new ArrayList<>();
     Root.Builder builder = rootWriter.createNextRoot();
     List<String> droppedRuns = runSet.fillRoot(builder);
+    changes.fillRoot(builder);
     stream.fillRoot(builder);
     Root root = builder.build();
     rootWriter.putRoot(
@@ -292,7 +298,8 @@ final class CommitPipeline {
   private UnsavedBatch appendBatch() {
     BatchAccumulator.BuiltBatch batch = accumulator.buildBatch();
     UnsavedBatch unsaved = batch.unsaved();
-    stream.appendBatch(unsaved.number, batch.records(), batch.runs(), unsaved.getWriteCount());
+    ByteString records = batch.records().concat(changes.takeBatch(isStreaming()));
+    stream.appendBatch(unsaved.number, records, batch.runs(), unsaved.getWriteCount());
     unsavedBatches.add(unsaved);
     return unsaved;
   }

@@ -49,6 +49,8 @@ public final class FencedUploadStore extends ForwardingObjectStore
     boolean isContentUpload =
         condition.ifMatch() != null
             && (name.startsWith(ObjectNames.PAGE_PREFIX)
+                || name.startsWith(ObjectNames.INTERVAL_PREFIX)
+                || name.startsWith(ObjectNames.HISTORY_PREFIX)
                 || ObjectNames.parseRunId(name).isPresent());
     if (!isContentUpload && !(condition.ifAbsent() && ObjectNames.isSlotName(name))) {
       delegate.put(name, body, condition, callback);

@@ -3,6 +3,7 @@ package io.orgledger.internal.log;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
@@ -150,6 +151,16 @@ public final class LogImage {
       }
     }
     return listings;
+  }
+
+  /**
+   * Returns false if the write of {@code change}, a record of this log, waited for a run in vain.
+   */
+  public boolean hasSavedWrite(ChangeRecord change) {
+    KeyListing listing = findListing(change.getKey());
+    return listing == null
+        || listing.round() != change.getRound()
+        || listing.lastVersion() >= change.getVersion();
   }
 
   /** Returns whether this image proves that {@code round} of {@code key} has ended (rule 2). */

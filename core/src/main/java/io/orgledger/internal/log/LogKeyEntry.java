@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.history.ChangeLog;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <= current}: the head holds the base, an accepted batch the saved, and a sent batch the logged
  * one.
  */
-public final class LogKeyEntry {
+public final class LogKeyEntry implements ChangeLog.LoggedRound {
   /** Bounds the size of a cached record, whose encoding may be wasted. */
   private static final int MAX_CACHED_LOG_BYTES = 32 << 10;
 
@@ -45,6 +46,8 @@ public final class LogKeyEntry {
   private long savedVersion;
   private long loggedVersion;
   private long loggedDueMillis;
+  private long lastRunOnlyVersion;
+  private long unloadedChangeTime;
   private long unloadedDelayStartMillis;
   private Listing listing = Listing.LISTING_ACQUIRED;
   private @Nullable Listing loggedListing;
@@ -97,10 +100,12 @@ public final class LogKeyEntry {
     return key;
   }
 
+  @Override
   public long getKeyHash() {
     return keyHash;
   }
 
+  @Override
   public long getRound() {
     return round;
   }
@@ -116,6 +121,10 @@ public final class LogKeyEntry {
 
   public long getNextDueMillis() {
     return state == null ? loggedDueMillis : state.getNextDueMillis();
+  }
+
+  public long getChangeTime() {
+    return state == null ? unloadedChangeTime : state.getChangeTime();
   }
 
   public long getDelayStartMillis() {
@@ -154,6 +163,7 @@ public final class LogKeyEntry {
   }
 
   /** Runs {@code callback} once the round's acquire is saved, which may be at once. */
+  @Override
   public void runAfterAcquire(Runnable callback) {
     if (isAcquireSaved()) {
       callback.run();
@@ -209,6 +219,7 @@ public final class LogKeyEntry {
             : encodeLoggedWrites().toByteString();
     loggedDueMillis = getNextDueMillis();
     unloadedDelayStartMillis = getDelayStartMillis();
+    unloadedChangeTime = getChangeTime();
     stopStateWork();
     state = newState;
   }
@@ -265,8 +276,14 @@ public final class LogKeyEntry {
     CpuCache.consumeValue(sum);
   }
 
-  byte[] getKeyBytes() {
+  @Override
+  public byte[] getKeyBytes() {
     return keyBytes;
+  }
+
+  @Override
+  public void requireRun(long version) {
+    lastRunOnlyVersion = version;
   }
 
   Listing getListing() {
@@ -298,6 +315,7 @@ public final class LogKeyEntry {
 
   /** Frees the state and the logged writes, of which no further record may be written. */
   public void discardState() {
+    unloadedChangeTime = getChangeTime();
     state = null;
     unloadedWrites = ByteString.EMPTY;
   }
@@ -375,7 +393,8 @@ public final class LogKeyEntry {
     } else {
       writeRecord(loggedVersion, output);
     }
-    if (getVersion() == loggedVersion || output.getLength() - start <= maxRecordBytes) {
+    if (getVersion() == loggedVersion
+        || (output.getLength() - start <= maxRecordBytes && lastRunOnlyVersion <= loggedVersion)) {
       loggedDueMillis = getNextDueMillis();
       markLogged(listing, getVersion());
       return true;

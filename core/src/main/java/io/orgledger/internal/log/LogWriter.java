@@ -1,11 +1,15 @@
 package io.orgledger.internal.log;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.history.ChangeLog;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Reachability;
@@ -14,9 +18,11 @@ import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.stream.StreamService;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * The open log of a replica, which saves the writes of all its keys (safety rule 1). It assembles:
@@ -40,6 +46,7 @@ public final class LogWriter {
   private final CommitPipeline pipeline;
   private final RecordPurger purger;
   private final StreamService streams;
+  private final ChangeLog changes;
 
   private final class RootListener implements RootWriter.Listener {
     @Override
@@ -73,6 +80,8 @@ public final class LogWriter {
       StoreScheduler stores,
       StreamService streams,
       LogSettings settings,
+      HistorySettings history,
+      LongSupplier wallMillis,
       MemoryBudget memory,
       Metrics metrics,
       Listener listener) {
@@ -84,6 +93,19 @@ public final class LogWriter {
     store.setTooLargeHandler(listener::onObjectTooLarge);
     HedgePolicy hedging = new HedgePolicy(settings.hedgeFraction());
     rootWriter = new RootWriter(logId, scheduler, store, hedging, metrics, new RootListener());
+    Uploader.LogConfirmation confirmation =
+        callback -> getReadBarrier().confirmOpenByRead(() -> callback.accept(true));
+    changes =
+        new ChangeLog(
+            logId,
+            new ScopedScheduler(scheduler, lifetime),
+            wallMillis,
+            history,
+            stores.createClient(Priority.PAGE_READ, lifetime),
+            confirmation,
+            memory,
+            lifetime,
+            metrics.createScopedView(lifetime));
     RunSet runSet =
         new RunSet(
             logId,
@@ -91,7 +113,7 @@ public final class LogWriter {
             settings,
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
-            callback -> getReadBarrier().confirmOpenByRead(() -> callback.accept(true)),
+            callback -> changes.runAfterLargeRecords(() -> confirmation.confirmOpen(callback)),
             memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM, lifetime),
             this::isCongested,
             metrics.createScopedView(lifetime),
@@ -99,7 +121,16 @@ public final class LogWriter {
     purger = new RecordPurger(logId, scheduler, stores, lifetime, runSet, this::commitRoot);
     pipeline =
         new CommitPipeline(
-            logId, scheduler, lifetime, settings, runSet, rootWriter, hedging, streams, metrics);
+            logId,
+            scheduler,
+            lifetime,
+            settings,
+            runSet,
+            changes,
+            rootWriter,
+            hedging,
+            streams,
+            metrics);
   }
 
   private void onSpilled(List<DeferredWrites> writes) {
@@ -112,6 +143,10 @@ public final class LogWriter {
 
   public long getLogId() {
     return logId;
+  }
+
+  public ChangeLog getChanges() {
+    return changes;
   }
 
   /** Returns the lifetime that ends when the log is closed or found sealed. */
@@ -129,6 +164,7 @@ public final class LogWriter {
         head.getLogId(),
         logId);
     LogKeyEntry listed = new LogKeyEntry(head.getKey(), head.getRound(), state);
+    changes.appendHeadChanges(head, listed);
     pipeline.markDirty(listed);
     return listed;
   }
@@ -138,7 +174,7 @@ public final class LogWriter {
     if (!key.isServing()) {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
-    pipeline.appendWrite(key, onSaved);
+    pipeline.appendWrite(key, changes.appendWrite(key, requireNonNull(key.getState()), onSaved));
   }
 
   /** Ends the round with the next commit, after its last write. */
@@ -181,7 +217,8 @@ public final class LogWriter {
    * its earlier rounds have left custody.
    */
   public void purgeRecords(Map<String, Long> versionsByKey, Runnable onPurged) {
-    purger.purgeRecords(versionsByKey, () -> streams.purgeSegments(onPurged));
+    changes.runAfterArchive(
+        () -> purger.purgeRecords(versionsByKey, () -> streams.purgeSegments(onPurged)));
   }
 
   /** Hedges the running commit at once, for a request that waits for further puts after it. */

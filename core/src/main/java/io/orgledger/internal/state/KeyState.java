@@ -213,6 +213,25 @@ public interface KeyState {
       List<Mutation> mutations, List<StoredRequest> requests, long nowMillis, long nextDueMillis);
 
   /**
+   * Keeps what the change record of the next {@link #applyWrite} needs, if the cluster records it.
+   * Loads no page, so the old value of an entry that the write has not read may stay unknown.
+   */
+  void captureChange(
+      CapturedChange.Origin origin, List<Mutation> mutations, long nowMillis, PagePins pins);
+
+  /** Returns the change of the latest write once, or null if it was not captured. */
+  @Nullable CapturedChange takeChange();
+
+  /** Returns the causal time of the latest write in epoch microseconds, or 0 if it has none. */
+  long getChangeTime();
+
+  /** Sets {@link #getChangeTime}, before any delta or snapshot has the latest write. */
+  void setChangeTime(long changeTime);
+
+  /** Adds {@link #getChangeTime} to {@link #getErasure}, which is the latest write. */
+  void setErasureChangeTime();
+
+  /**
    * Returns one batch of the retained request ids, from the newest run to the oldest. The first
    * {@code cursor} is 0; later ones are valid while the state is unchanged. Use new pins for each
    * batch.

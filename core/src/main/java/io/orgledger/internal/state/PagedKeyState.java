@@ -56,6 +56,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
@@ -75,6 +76,7 @@ final class PagedKeyState implements KeyState {
   private final IdReader idReader;
   private final SizeLimits limits;
   private final PageLifecycle lifecycle;
+  private final Supplier<CapturedChange.Mode> captureMode;
   private Layout layout;
   private long layoutHeapBytes;
 
@@ -87,6 +89,8 @@ final class PagedKeyState implements KeyState {
   private boolean idFlushRequested;
   private long nextDueMillis;
   private long delayStartMillis;
+  private long changeTime;
+  private @Nullable CapturedChange change;
 
   private @Nullable ErasureProgress erasure;
 
@@ -101,7 +105,8 @@ final class PagedKeyState implements KeyState {
       SnapshotReplay.Result replayed,
       PageStore pages,
       PageLifecycle lifecycle,
-      long maxStateBytes)
+      long maxStateBytes,
+      Supplier<CapturedChange.Mode> captureMode)
       throws CorruptObjectException {
     String headName = ObjectNames.getHeadName(key);
     Snapshot snapshot = replayed.snapshot();
@@ -109,6 +114,7 @@ final class PagedKeyState implements KeyState {
     this.key = key;
     this.pages = pages;
     this.lifecycle = lifecycle;
+    this.captureMode = captureMode;
     TimeBounds now = pages.readTime();
     this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now).withValidFloor(now);
     this.layoutHeapBytes = layout.computeHeapBytes();
@@ -141,6 +147,7 @@ final class PagedKeyState implements KeyState {
     version = delta.getLastVersion();
     nextDueMillis = delta.getNextDueMillis();
     delayStartMillis = delta.getDelayStartMillis();
+    changeTime = delta.getChangeTime();
   }
 
   @Override
@@ -200,6 +207,7 @@ final class PagedKeyState implements KeyState {
     output.writeVarintField(
         Delta.CLEARED_FIELD_NUMBER, entries.isClearedAfter(afterVersion) ? 1 : 0);
     output.writeVarintField(Delta.DELAY_START_MILLIS_FIELD_NUMBER, delayStartMillis);
+    output.writeVarintField(Delta.CHANGE_TIME_FIELD_NUMBER, changeTime);
     if (erasure != null && erasure.getLatest().getVersion() > afterVersion) {
       int erasureStart = output.beginField(Delta.ERASURE_FIELD_NUMBER);
       output.writeBytes(erasure.getLatest().toByteString());
@@ -231,7 +239,8 @@ final class PagedKeyState implements KeyState {
         Delta.newBuilder()
             .setLastVersion(version)
             .setNextDueMillis(nextDueMillis)
-            .setDelayStartMillis(delayStartMillis);
+            .setDelayStartMillis(delayStartMillis)
+            .setChangeTime(changeTime);
     return erasure == null ? header : header.setErasure(erasure.getLatest());
   }
 
@@ -581,6 +590,48 @@ final class PagedKeyState implements KeyState {
     for (StoredRequest request : requests) {
       ids.add(request, version, IdWindows.isLate(request.timestampMillis(), nowMillis));
     }
+  }
+
+  @Override
+  public void captureChange(
+      CapturedChange.Origin origin, List<Mutation> mutations, long nowMillis, PagePins pins) {
+    CapturedChange.Mode mode = captureMode.get();
+    if (mode == CapturedChange.Mode.ALL
+        || (mode == CapturedChange.Mode.ERASURES && CapturedChange.isErasure(mutations))) {
+      change =
+          CapturedChange.capture(origin, mutations, nowMillis, name -> findCachedValue(name, pins));
+    }
+  }
+
+  private @Nullable ByteString findCachedValue(String name, PagePins pins) {
+    try {
+      return get(name, pins);
+    } catch (PageMissException e) {
+      pins.discardMisses();
+      return CapturedChange.UNKNOWN;
+    }
+  }
+
+  @Override
+  public @Nullable CapturedChange takeChange() {
+    CapturedChange taken = change;
+    change = null;
+    return taken;
+  }
+
+  @Override
+  public long getChangeTime() {
+    return changeTime;
+  }
+
+  @Override
+  public void setChangeTime(long changeTime) {
+    this.changeTime = changeTime;
+  }
+
+  @Override
+  public void setErasureChangeTime() {
+    startErasure(getErasure().toBuilder().setChangeTime(changeTime).build());
   }
 
   /** Adds an entry at the current version, for a state that no head references yet. */

@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Keeps states in immutable pages of the object store. */
 public final class PagedStateStore implements StateStore {
@@ -36,6 +37,7 @@ public final class PagedStateStore implements StateStore {
   private final TimeSource timeSource;
   private final StateSettings settings;
   private final PageStore pages;
+  private Supplier<CapturedChange.Mode> captureMode = () -> CapturedChange.Mode.NONE;
   private final MergePermits mergePermits;
   private final Metrics.Counter collisionCount;
 
@@ -118,7 +120,8 @@ public final class PagedStateStore implements StateStore {
 
   private KeyState createState(String key, SnapshotReplay.Result replayed)
       throws CorruptObjectException {
-    return new PagedKeyState(key, replayed, pages, createLifecycle(key), settings.maxStateBytes());
+    return new PagedKeyState(
+        key, replayed, pages, createLifecycle(key), settings.maxStateBytes(), captureMode);
   }
 
   @Override
@@ -222,5 +225,10 @@ public final class PagedStateStore implements StateStore {
       throws CorruptObjectException {
     PageAuditor.verifyPages(
         pages, key, Layout.decode(ObjectNames.getHeadName(key), snapshot), callback);
+  }
+
+  /** Sets which writes the states that are opened from now on capture for the change history. */
+  public void setCaptureMode(Supplier<CapturedChange.Mode> captureMode) {
+    this.captureMode = captureMode;
   }
 }

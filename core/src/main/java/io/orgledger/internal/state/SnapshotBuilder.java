@@ -103,7 +103,8 @@ final class SnapshotBuilder {
               SnapshotReplay.decodeSnapshot(key, initial.build()),
               pages,
               lifecycle,
-              settings.maxStateBytes()));
+              settings.maxStateBytes(),
+              () -> CapturedChange.Mode.NONE));
     } catch (CorruptObjectException e) {
       throw new IllegalArgumentException("invalid image version " + image.version(), e);
     }

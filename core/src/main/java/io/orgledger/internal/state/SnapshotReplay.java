@@ -105,6 +105,7 @@ final class SnapshotReplay {
         .setLastVersion(delta.getLastVersion())
         .setNextDueMillis(delta.getNextDueMillis())
         .setDelayStartMillis(delta.getDelayStartMillis())
+        .setChangeTime(delta.getChangeTime())
         .setCleared(header.getCleared() || delta.getCleared());
     if (delta.hasErasure()) {
       header.setErasure(delta.getErasure());

@@ -33,6 +33,10 @@ public enum ObjectFormat {
   CHALLENGE('L'),
   GENERATION('G'),
   PEER_KEY('K'),
+  CHANGE_BLOCK('B'),
+  CHANGE_INDEX('X'),
+  CHANGE_CATALOG('A'),
+  HISTORY_MANIFEST('F'),
   QUARANTINE('Q');
 
   /** The version of frames that have no level. Its messages are supersets of those of format 1. */

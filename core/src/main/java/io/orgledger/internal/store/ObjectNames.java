@@ -35,6 +35,8 @@ public final class ObjectNames {
   public static final String SWEEP_MARKER_PREFIX = "sweeps/";
   public static final String CREATION_MARKER_SCAN = "marker-scan";
   public static final String IMPORT_SCAN = "import-scan";
+  public static final String INTERVAL_PREFIX = "changes/";
+  public static final String HISTORY_PREFIX = "history/";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
   /** The consecutive slots of a stream that one reservation names. */
@@ -290,7 +292,7 @@ public final class ObjectNames {
     return path.replace(SEGMENT_SEPARATOR, "");
   }
 
-  private static String encodeText(String text) {
+  public static String encodeText(String text) {
     int hash = (int) Text.computeHash(text);
     return HEX.toHexDigits(hash) + "-" + splitIntoSegments(encodeBase64(text));
   }

@@ -337,6 +337,8 @@ final class LogRecovery {
     if (closed) {
       return;
     }
+    // The history cannot close any later time before this.
+    retirer.archiveChanges(sealed, () -> {});
     List<ByteString> encodedKeys = sealed.getEncodedKeys();
     // A listing after a trim replaces the previous one, whose heap is still counted.
     if (!isAdmitted

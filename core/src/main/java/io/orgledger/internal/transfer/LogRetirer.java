@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.history.SealedLogArchiver;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogTrim;
@@ -13,6 +14,7 @@ import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
@@ -31,6 +33,7 @@ final class LogRetirer {
   private final Scheduler scheduler;
   private final StoreClient store;
   private final Membership membership;
+  private final SealedLogArchiver archiver;
   private final CorruptionReporter corruption;
   private final RetiredLogSweeper sweeper;
   private final Metrics.Counter retiredCount;
@@ -40,15 +43,28 @@ final class LogRetirer {
       StoreClient store,
       long ownLogId,
       Membership membership,
+      SealedLogArchiver archiver,
       CorruptionReporter corruption,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.store = store;
     this.membership = membership;
+    this.archiver = archiver;
     this.corruption = corruption;
     sweeper =
         new RetiredLogSweeper(scheduler, store, new LocalPlacement(ownLogId, membership::getView));
     retiredCount = metrics.getCounter("retired_logs_total");
+  }
+
+  /** Archives the change records of {@code ended}, unless a trim or retirement has (rule 50). */
+  void archiveChanges(LogImage ended, Runnable onArchived) {
+    Root root = ended.getRoot();
+    if (root.getState() != LogState.LOG_STATE_SEALED
+        || (root.getRunsCount() > 0 && LogTrim.isTrimmed(root))) {
+      onArchived.run();
+    } else {
+      archiver.archiveLog(root, ended.getEtag(), ended::hasSavedWrite, onArchived);
+    }
   }
 
   /**
@@ -56,7 +72,12 @@ final class LogRetirer {
    * onTrimmed} instead if the root has been trimmed since {@code ended}.
    */
   void retireLog(LogImage ended, Runnable onTrimmed) {
+    archiveChanges(ended, () -> retireArchivedLog(ended, onTrimmed));
+  }
+
+  private void retireArchivedLog(LogImage ended, Runnable onTrimmed) {
     long logId = ended.getRoot().getLogId();
+    archiver.onLogRetired(logId);
     if (ended.getRoot().getState() == LogState.LOG_STATE_RETIRED) {
       deleteObjects(logId);
       return;
@@ -89,7 +110,11 @@ final class LogRetirer {
       MemoryBudget.Account memory,
       BooleanSupplier isAllowed,
       Consumer<Boolean> callback) {
-    new LogTrim(scheduler, store, memory, sealed, isAllowed, callback).startInHashOrder(keys);
+    archiveChanges(
+        sealed,
+        () ->
+            new LogTrim(scheduler, store, memory, sealed, isAllowed, callback)
+                .startInHashOrder(keys));
   }
 
   private void deleteObjects(long logId) {

@@ -191,7 +191,7 @@ final class RoundAcquisition {
       return;
     }
     PagePins missedPins = draft.writes.runWrites(host.getCalls());
-    if (!draft.next.allowsWrites(draft.state)) {
+    if (!draft.next.allowsWrites(draft.state) || !draft.writes.fitsChanges()) {
       mayRunWrites = false;
       replayRecords();
     } else if (missedPins != null && mayLoadPages && draft.writes.isEmpty()) {
@@ -228,6 +228,7 @@ final class RoundAcquisition {
     host.onStepStarted(ReadReservation.estimateHeapBytes(ended.getSizeBytes()));
     List<Call> calls = host.getCalls();
     draft.writes.markPossiblyApplied();
+    draft.writes.packChanges();
     attempt =
         starter.startRound(
             ended,

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.history.SealedLogArchiver;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
@@ -88,8 +89,16 @@ public final class TransferCoordinator implements LocalKeys {
     var corruption = new CorruptionReporter(metrics);
     transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
+    var archiver =
+        new SealedLogArchiver(
+            scheduler,
+            backgroundStore,
+            log.getChanges().getSettings(),
+            budget.getAccount("history", MemoryBudget.Priority.BACKGROUND, lifetime),
+            corruption::reportCorruption);
     var retirer =
-        new LogRetirer(scheduler, backgroundStore, log.getLogId(), membership, corruption, metrics);
+        new LogRetirer(
+            scheduler, backgroundStore, log.getLogId(), membership, archiver, corruption, metrics);
 
     placement = new LocalPlacement(log.getLogId(), membership::getView);
 

@@ -44,6 +44,7 @@ public final class StoreAudit {
   private final Map<String, Found> objects;
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
+  private final ArchiveAudit history;
   private final StreamAudit streams = new StreamAudit();
   private final QuorumAudit quorum = new QuorumAudit();
   private final DueIndexAudit dueIndex = new DueIndexAudit(key -> getKey(key).highestAcquiredRound);
@@ -73,6 +74,11 @@ public final class StoreAudit {
 
   public StoreAudit(Map<String, Found> objects) {
     this.objects = objects;
+    history = new ArchiveAudit(objects, this::getSavedVersion);
+  }
+
+  public ArchiveAudit getArchive() {
+    return history;
   }
 
   /** Returns the highest version that has landed. */
@@ -143,6 +149,8 @@ public final class StoreAudit {
         auditHead(ObjectFormat.HEAD.decode(name, current.body(), Head.parser()));
       } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
         auditMarker(name);
+      } else if (ArchiveAudit.isHistoryName(name)) {
+        history.auditPut(name, previous, current);
       } else if (isRootName(name)) {
         checkEtagIsNew(name, current);
         auditRoot(ObjectFormat.ROOT.decode(name, current.body(), Root.parser()));
@@ -247,6 +255,9 @@ public final class StoreAudit {
 
   public void auditDeletion(String clientAddress, String name) {
     deletedNames.add(name);
+    if (ArchiveAudit.isHistoryName(name)) {
+      history.auditDeletion(clientAddress, name);
+    }
     check(
         !name.startsWith(ObjectNames.CREATION_MARKER_PREFIX),
         "rule 8: %s deleted %s",

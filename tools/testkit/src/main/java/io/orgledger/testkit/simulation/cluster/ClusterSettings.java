@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
@@ -78,7 +79,8 @@ public record ClusterSettings(
             engine.log().withStream(stream),
             engine.ownership(),
             engine.state(),
-            engine.memoryBytes()),
+            engine.memoryBytes(),
+            engine.history()),
         listInterval,
         maxViewDelay,
         standby,
@@ -91,10 +93,16 @@ public record ClusterSettings(
             engine.log(),
             engine.ownership().withIdleTimeoutNanos(timeout.toNanos()),
             engine.state(),
-            engine.memoryBytes()),
+            engine.memoryBytes(),
+            engine.history()),
         listInterval,
         maxViewDelay,
         standby);
+  }
+
+  public ClusterSettings withHistory(HistorySettings history) {
+    return new ClusterSettings(
+        engine.withHistory(history), listInterval, maxViewDelay, standby, weight);
   }
 
   public ClusterSettings withDefaultStandby() {

@@ -11,6 +11,7 @@ import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.testkit.audit.CompressedChanges;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -119,7 +120,10 @@ final class ErasureWorkload {
         .getObjects()
         .forEach(
             (name, object) ->
-                checkMarkers(name, object.body().toString(ISO_8859_1), erasedVersion));
+                checkMarkers(
+                    name,
+                    CompressedChanges.expandBlocks(object.body()).toString(ISO_8859_1),
+                    erasedVersion));
   }
 
   private void checkMarkers(String objectName, String body, long erasedVersion) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.audit.CompressedChanges;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreRequest;
@@ -153,7 +154,7 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     boolean occursIn(ByteString body) {
       long byteWindow = 0;
       long hexWindow = 0;
-      for (byte next : body.toByteArray()) {
+      for (byte next : CompressedChanges.expandBlocks(body).toByteArray()) {
         byteWindow = byteWindow << Byte.SIZE | Byte.toUnsignedLong(next);
         hexWindow = HexFormat.isHexDigit(next) ? hexWindow << 4 | HexFormat.fromHexDigit(next) : 0;
         if (contains(byteWindow) || contains(hexWindow)) {

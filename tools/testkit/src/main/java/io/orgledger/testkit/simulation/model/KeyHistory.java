@@ -5,9 +5,11 @@ import static io.orgledger.testkit.audit.Violation.check;
 import io.orgledger.testkit.audit.Violation;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -205,6 +207,15 @@ final class KeyHistory {
         });
     earlier.removeAll(later);
     return earlier;
+  }
+
+  /** Returns the executions that observations have shown to be saved, latest first. */
+  List<Execution> listSavedExecutions() {
+    List<Execution> executions = new ArrayList<>();
+    for (Execution node = lastSaved; node.parent != null; node = node.parent) {
+      executions.add(node);
+    }
+    return executions;
   }
 
   boolean hasPendingJobs() {

@@ -5,6 +5,7 @@ import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import io.orgledger.testkit.simulation.ledger.LedgerRun;
+import io.orgledger.testkit.simulation.model.ArchiveCheck;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -88,6 +89,11 @@ public final class Simulation {
       processes.startNewReplica();
     }
     cluster.setDeliveryFailureProbability(sampler.random().nextDouble(0.6));
+    ArchiveCheck history =
+        cluster.getSettings().engine().history().isEnabled()
+            ? new ArchiveCheck(
+                cluster.getWorld(), cluster.getAudit(), cluster.getModel(), workload.getKeys())
+            : null;
     workload.start();
     faults.start();
     cluster.getWorld().runFor(sampler.sampleMillis(4000, 25_000));
@@ -103,6 +109,9 @@ public final class Simulation {
     LivenessCheck liveness = new LivenessCheck(cluster, sampler, workload.getKeys());
     liveness.run(processes, blocking);
     blocking.checkOtherWrites();
+    if (history != null) {
+      history.checkAllWrites();
+    }
     Map<Property, Long> ledgerCheckCounts = ledger == null ? Map.of() : ledger.finish();
     if (faults.hasShardCuts()) {
       liveness.runWithLastingShardCut(faults);

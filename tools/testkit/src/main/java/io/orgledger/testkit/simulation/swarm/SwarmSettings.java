@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.swarm;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
@@ -54,7 +55,7 @@ final class SwarmSettings {
                 /* memoryBytes= */ sampler.sampleMagnitude(6 << 20, 64 << 20));
     ClusterSettings settings =
         new ClusterSettings(
-            engine,
+            engine.withHistory(sampleHistory(sampler)),
             sampler.sampleBoolean(0.5)
                 ? ClusterSettings.DEFAULT.listInterval()
                 : sampler.sampleMillis(1000, 10_000),
@@ -109,6 +110,26 @@ final class SwarmSettings {
               .traceEvent(() -> "the next replica has " + sampled.engine().log().stream());
           return sampled;
         });
+  }
+
+  /** The shorter retentions end a window of merges, and drop runs, within a run. */
+  private static HistorySettings sampleHistory(Sampler sampler) {
+    if (sampler.sampleBoolean(0.4)) {
+      return sampler.sampleBoolean(0.5) ? HistorySettings.DISABLED : HistorySettings.DEFAULT;
+    }
+    int fileBytes = sampler.sampleMagnitude(300, 20_000);
+    return new HistorySettings(
+        /* isEnabled= */ true,
+        /* retentionMillis= */ sampler.sampleElement(
+            List.of(8_000L, 900_000L, HistorySettings.DEFAULT.retentionMillis())),
+        /* intervalNanos= */ sampler.sampleMillis(700, 4000).toNanos(),
+        /* flushBytes= */ sampler.sampleMagnitude(20_000, 200_000),
+        /* maxInlineBytes= */ sampler.sampleMagnitude(300, 16_000),
+        /* blockBytes= */ sampler.sampleMagnitude(100, 4000),
+        fileBytes,
+        /* stepBytes= */ fileBytes * sampler.sampleMagnitude(1, 8),
+        /* mergeRunCount= */ sampler.sampleMagnitude(2, 5),
+        /* ingestDelayNanos= */ sampler.sampleMillis(2000, 8000).toNanos());
   }
 
   private static LogSettings sampleLog(Sampler sampler) {

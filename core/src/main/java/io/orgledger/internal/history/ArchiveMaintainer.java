@@ -1,0 +1,225 @@
+package io.orgledger.internal.history;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Problem;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Maintains this replica's share of the history's partitions. The maintainer of the first partition
+ * also deletes the interval objects that all partitions have ingested.
+ */
+public final class ArchiveMaintainer {
+  /** A replica without partitions lists only to follow the latest clock, after this many polls. */
+  private static final int IDLE_POLL_COUNT = 6;
+
+  /** The heap of an update, in its stored size: inputs, their open blocks, and outputs. */
+  private static final int HEAP_BYTES_PER_STEP_BYTE = 3;
+
+  /** Updates that run together overlap their waits for the store. */
+  private static final int MAX_PASS_CONCURRENCY = 2;
+
+  private final long logId;
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final HistorySettings settings;
+  private final ChangeLog changes;
+  private final Supplier<View> view;
+  private final LongSupplier expiryMillis;
+  private final MemoryBudget.Account memory;
+  private final Metrics metrics;
+  private final Map<Integer, PartitionMaintainer> partitions = new TreeMap<>();
+  private List<StoredManifest> manifests = StoredManifest.listAbsent();
+  private long idlePollCount;
+  private long closedTime;
+
+  /**
+   * {@code scheduler} and {@code store} must end with the log of {@code changes}.
+   *
+   * @param expiryMillis returns the epoch time that has certainly passed, or 0
+   */
+  public ArchiveMaintainer(
+      long logId,
+      Scheduler scheduler,
+      StoreClient store,
+      ChangeLog changes,
+      Supplier<View> view,
+      LongSupplier expiryMillis,
+      MemoryBudget.Account memory,
+      Metrics metrics) {
+    this.logId = logId;
+    this.scheduler = scheduler;
+    this.store = store;
+    settings = changes.getSettings();
+    this.changes = changes;
+    this.view = view;
+    this.expiryMillis = expiryMillis;
+    this.memory = memory;
+    this.metrics = metrics;
+  }
+
+  public void start() {
+    if (settings.isEnabled()) {
+      metrics.setGauge("history_partitions", partitions::size);
+      metrics.setGauge("history_closed_time_millis", () -> MICROSECONDS.toMillis(closedTime));
+      metrics.getProblems().setSource("history", this::listProblems);
+      schedulePoll();
+    }
+  }
+
+  private void listProblems(Consumer<Problem> sink) {
+    if (store.isActive()) {
+      partitions.values().forEach(partition -> partition.listProblems(sink));
+      if (!changes.admitsWrite(0)) {
+        sink.accept(
+            new Problem(
+                Problem.Kind.HISTORY,
+                null,
+                "writes are refused until their change records are stored under "
+                    + ObjectNames.INTERVAL_PREFIX));
+      }
+    }
+  }
+
+  private void schedulePoll() {
+    scheduler.schedule(settings.intervalNanos(), this::poll);
+  }
+
+  private void poll() {
+    assignPartitions();
+    if (!settings.isActiveAt(store.getFeatureLevel())
+        || (partitions.isEmpty() && ++idlePollCount % IDLE_POLL_COUNT != 0)) {
+      schedulePoll();
+    } else if (partitions.isEmpty()) {
+      store.listPage(
+          ObjectNames.INTERVAL_PREFIX,
+          null,
+          page -> {
+            changes.advanceClock(
+                IntervalListing.findLatestTime(IntervalListing.parseNames(page.names())));
+            schedulePoll();
+          });
+    } else {
+      IntervalListing.listIntervals(store, this::runDuePasses);
+    }
+  }
+
+  /** Partitions have no local state, so an even division matters more than a stable one. */
+  private void assignPartitions() {
+    List<Long> logIds = view.get().getCandidates().stream().map(Member::logId).sorted().toList();
+    for (int partition = 0; partition < HistoryNames.PARTITION_COUNT; partition++) {
+      if (!logIds.isEmpty() && logIds.get(partition % logIds.size()) == logId) {
+        partitions.computeIfAbsent(
+            partition,
+            index -> new PartitionMaintainer(index, scheduler, store, settings, metrics));
+      } else {
+        partitions.remove(partition);
+      }
+    }
+  }
+
+  private void runDuePasses(List<Interval> intervals) {
+    changes.advanceClock(IntervalListing.findLatestTime(intervals));
+    List<PartitionMaintainer> due =
+        partitions.values().stream().filter(partition -> partition.isPassDue(intervals)).toList();
+    if (due.isEmpty()) {
+      schedulePoll();
+      return;
+    }
+    IntervalListing.load(
+        store,
+        intervals,
+        listing ->
+            createTask()
+                .<PartitionMaintainer, Boolean>mapAll(
+                    due,
+                    MAX_PASS_CONCURRENCY,
+                    (partition, onDone) -> runPass(partition, listing, onDone),
+                    changeFlags -> finishPasses(intervals, listing, changeFlags.contains(true))));
+  }
+
+  private ArchiveTask createTask() {
+    // The maintainer of a damaged manifest reports it.
+    return new ArchiveTask(scheduler, store, failure -> schedulePoll());
+  }
+
+  private void runPass(
+      PartitionMaintainer partition, IntervalListing listing, Consumer<Boolean> callback) {
+    memory.reserveAsync(
+        (long) HEAP_BYTES_PER_STEP_BYTE * settings.stepBytes(),
+        scheduler::execute,
+        reservation ->
+            partition.runPass(
+                listing,
+                expiryMillis.getAsLong(),
+                hasChanged -> {
+                  reservation.release();
+                  callback.accept(hasChanged);
+                }));
+  }
+
+  private void finishPasses(List<Interval> earlier, IntervalListing listing, boolean hasChanged) {
+    boolean hasBacklog =
+        hasChanged
+            && partitions.values().stream()
+                .anyMatch(partition -> partition.hasBacklog(listing.intervals()));
+    Runnable next = hasBacklog ? this::poll : this::schedulePoll;
+    if (!partitions.containsKey(0)) {
+      next.run();
+      return;
+    }
+    StoredManifest.reloadAll(
+        createTask(),
+        manifests,
+        current -> {
+          manifests = current;
+          long ingestedTime =
+              current.stream()
+                  .mapToLong(stored -> stored.manifest().getEndTime())
+                  .min()
+                  .orElseThrow();
+          closedTime = listing.computeClosedTime(ingestedTime, Set.of());
+          store.deleteAllUnlessDenied(
+              listGarbage(earlier, listing.memberLogIds(), ingestedTime), next, this::schedulePoll);
+        });
+  }
+
+  /**
+   * Returns the objects that no partition needs (safety rule 48). The end marker of a member stays.
+   * So does an object with an erasure while older records remain, since it speeds up their ingest.
+   */
+  private static List<String> listGarbage(
+      List<Interval> intervals, Set<Long> memberLogIds, long ingestedTime) {
+    long remainingAfterTime =
+        intervals.stream()
+            .filter(
+                interval ->
+                    interval.getEndTime() > ingestedTime && IntervalListing.hasContent(interval))
+            .mapToLong(Interval::getAfterTime)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return intervals.stream()
+        .filter(interval -> interval.getEndTime() <= ingestedTime)
+        .filter(
+            interval ->
+                interval.getKind() == Interval.Kind.KIND_END
+                    ? !memberLogIds.contains(interval.getLogId())
+                    : !interval.getHasErasure() || interval.getEndTime() <= remainingAfterTime)
+        .map(HistoryNames::getIntervalName)
+        .toList();
+  }
+}

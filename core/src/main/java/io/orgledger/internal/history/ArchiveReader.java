@@ -1,0 +1,87 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads change records from the store alone, on a protocol thread. It needs no replica and no
+ * holder. Times are causal times, in epoch microseconds.
+ */
+public final class ArchiveReader {
+
+  /** An update of the partition can delete an object during an attempt. */
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final Scheduler scheduler;
+  private final StoreClient store;
+
+  private interface Attempt {
+    void start(ArchiveTask task, IntervalListing listing, StoredManifest stored);
+  }
+
+  public ArchiveReader(Scheduler scheduler, StoreClient store) {
+    this.scheduler = scheduler;
+    this.store = store;
+  }
+
+  /**
+   * Reads the first records of {@code range}, up to {@code latest} and about {@code maxBytes}. The
+   * result is {@code KeyRecords}, {@code NotArchived}, {@code Gap} or {@code Corrupt}.
+   */
+  public void readKey(
+      KeyPosition latest, KeyRange range, long maxBytes, Consumer<ArchiveResult> callback) {
+    if (Math.min(range.lastVersion(), latest.version()) <= range.afterVersion()
+        || range.endTime() <= range.afterTime()
+        || (latest.time() != 0 && latest.time() <= range.afterTime())) {
+      scheduler.execute(() -> callback.accept(new ArchiveResult.KeyRecords(List.of(), true)));
+      return;
+    }
+    startAttempt(
+        HistoryNames.getPartition(latest.key()),
+        1,
+        (task, listing, stored) ->
+            new KeyRead(task, latest, range, maxBytes, listing, stored, callback).start(),
+        callback);
+  }
+
+  /**
+   * Reads about {@code maxBytes} of the closed records of {@code partition} after {@code cursor},
+   * up to {@code maxTime}. The result is {@code PartitionRecords}, {@code Gap} or {@code Corrupt}.
+   * A record with {@code cleared} is an erasure, and the key's earlier records may be absent.
+   */
+  public void readPartition(
+      int partition,
+      PartitionCursor cursor,
+      long maxTime,
+      long maxBytes,
+      Consumer<ArchiveResult> callback) {
+    startAttempt(
+        partition,
+        1,
+        (task, listing, stored) ->
+            new PartitionRead(task, cursor, maxTime, maxBytes, listing, stored, callback).start(),
+        callback);
+  }
+
+  private void startAttempt(
+      int partition, int attemptNumber, Attempt attempt, Consumer<ArchiveResult> callback) {
+    var task =
+        new ArchiveTask(
+            scheduler,
+            store,
+            failure -> {
+              if (failure.isStale() && attemptNumber < MAX_ATTEMPT_COUNT) {
+                startAttempt(partition, attemptNumber + 1, attempt, callback);
+              } else {
+                callback.accept(new ArchiveResult.Corrupt(failure.reason()));
+              }
+            });
+    IntervalListing.load(
+        task.store,
+        listing ->
+            StoredManifest.ofAbsent(partition)
+                .reload(task, stored -> attempt.start(task, listing, stored)));
+  }
+}

@@ -1,0 +1,164 @@
+package io.orgledger.internal.history;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to read or change the archive. Its first failure cancels its other callbacks. */
+final class ArchiveTask {
+  /** The records that one computation handles, in about a millisecond. */
+  static final int SLICE_BYTES = 256 << 10;
+
+  private static final int MAX_CONCURRENCY = 32;
+
+  final Scheduler scheduler;
+  final StoreClient store;
+  private final Lifetime lifetime = new Lifetime();
+  private final Consumer<Failure> onFailure;
+
+  /**
+   * Why an attempt has ended.
+   *
+   * @param isStale whether a concurrent change can be the cause, so that a new attempt may succeed
+   */
+  record Failure(boolean isStale, String reason) {}
+
+  interface Callback<T> {
+    void accept(T value) throws CorruptObjectException;
+  }
+
+  interface Computation<T> {
+    T compute() throws CorruptObjectException;
+  }
+
+  private record Outcome<T>(@Nullable T value, @Nullable CorruptObjectException error) {}
+
+  ArchiveTask(Scheduler scheduler, StoreClient store, Consumer<Failure> onFailure) {
+    this.scheduler = scheduler;
+    this.store = store.createScopedClient(lifetime::isActive);
+    this.onFailure = onFailure;
+  }
+
+  void fail(boolean isStale, String reason) {
+    if (store.isActive()) {
+      lifetime.close();
+      onFailure.accept(new Failure(isStale, reason));
+    }
+  }
+
+  <T> void invoke(Callback<T> callback, T value) {
+    try {
+      if (store.isActive()) {
+        callback.accept(value);
+      }
+    } catch (CorruptObjectException e) {
+      fail(/* isStale= */ false, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Runs {@code computation} off the protocol thread. Nothing else may use its data meanwhile. */
+  <T> void compute(Computation<T> computation, Callback<T> callback) {
+    scheduler.<Outcome<T>>computeAsync(
+        () -> {
+          try {
+            return new Outcome<>(computation.compute(), null);
+          } catch (CorruptObjectException e) {
+            return new Outcome<>(null, e);
+          }
+        },
+        outcome -> {
+          if (outcome.error() != null) {
+            fail(/* isStale= */ false, String.valueOf(outcome.error().getMessage()));
+          } else {
+            invoke(callback, requireNonNull(outcome.value()));
+          }
+        });
+  }
+
+  /** Reads an uploaded object, or a range of it. Fails if it is absent. */
+  void readContent(GetRequest request, Callback<ByteString> callback) {
+    Uploader.getContent(
+        store::get,
+        request,
+        result -> {
+          if (!(result instanceof Found found)) {
+            fail(/* isStale= */ true, "object " + request.name() + ": absent");
+          } else if (found.body().size() < request.length()) {
+            fail(/* isStale= */ false, "object " + request.name() + ": truncated");
+          } else {
+            invoke(callback, found.body());
+          }
+        });
+  }
+
+  /** Runs {@code action} for all {@code inputs}, some at a time. Outputs have the same order. */
+  <I, O> void mapAll(
+      List<I> inputs, BiConsumer<I, Consumer<O>> action, Callback<List<O>> callback) {
+    mapAll(inputs, MAX_CONCURRENCY, action, callback);
+  }
+
+  <I, O> void mapAll(
+      List<I> inputs,
+      int maxConcurrency,
+      BiConsumer<I, Consumer<O>> action,
+      Callback<List<O>> callback) {
+    new Mapping<>(inputs, maxConcurrency, action, callback).startActions();
+  }
+
+  private final class Mapping<I, O> {
+    private final List<I> inputs;
+    private final int maxConcurrency;
+    private final BiConsumer<I, Consumer<O>> action;
+    private final Callback<List<O>> callback;
+    private final SortedMap<Integer, O> outputs = new TreeMap<>();
+    private int startedCount;
+    private boolean isStarting;
+
+    Mapping(
+        List<I> inputs,
+        int maxConcurrency,
+        BiConsumer<I, Consumer<O>> action,
+        Callback<List<O>> callback) {
+      this.inputs = inputs;
+      this.maxConcurrency = maxConcurrency;
+      this.action = action;
+      this.callback = callback;
+    }
+
+    /** An action may complete at once, which must not nest the next one. */
+    void startActions() {
+      if (isStarting) {
+        return;
+      }
+      isStarting = true;
+      while (startedCount < inputs.size()
+          && startedCount - outputs.size() < maxConcurrency
+          && store.isActive()) {
+        int index = startedCount++;
+        action.accept(
+            inputs.get(index),
+            output -> {
+              outputs.put(index, output);
+              startActions();
+            });
+      }
+      isStarting = false;
+      if (outputs.size() == inputs.size()) {
+        invoke(callback, List.copyOf(outputs.values()));
+      }
+    }
+  }
+}

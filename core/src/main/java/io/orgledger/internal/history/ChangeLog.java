@@ -1,0 +1,357 @@
+package io.orgledger.internal.history;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.PooledReservation;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.state.CapturedChange;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each write of one open log its causal time and its change record, which the write's commit
+ * saves (safety rules 45 and 46). Does nothing below feature level 3.
+ */
+public final class ChangeLog {
+  /** The most content of the change records that one head put saves. */
+  private static final int MAX_HEAD_CONTENT_BYTES = 64 << 10;
+
+  private static final long MAX_PENDING_BYTES = 64 << 20;
+
+  /** The part of the memory budget's work limit for records that are not archived. */
+  private static final int WORK_LIMIT_DIVISOR = 6;
+
+  /** Larger writes are refused at half of the limit, so they cannot cause the refusal of these. */
+  private static final int SMALL_WRITE_BYTES = 4 << 10;
+
+  private static final long HEAD_POLL_NANOS = SECONDS.toNanos(1);
+
+  private final Scheduler scheduler;
+  private final HistorySettings settings;
+  private final StoreClient store;
+  private final CausalClock clock;
+  private final PooledReservation memory;
+  private final long maxPendingBytes;
+  private final PendingHeads pendingHeads;
+  private final IntervalWriter intervals;
+  private final LargeRecordWriter largeRecords;
+  private final Metrics.Counter recordCount;
+  private ChangeChunk openChunk = new ChangeChunk(0);
+  private boolean isPollingHeads;
+
+  /** A time that no write without a causal time follows; 0 before this log gives such times. */
+  private long activationTime;
+
+  /** One round of a key in this log. */
+  public interface LoggedRound extends PackedChanges.Round {
+    /** Keeps the writes up to {@code version} out of commits until a run has them. */
+    void requireRun(long version);
+
+    void runAfterAcquire(Runnable callback);
+  }
+
+  private record HeadRound(byte[] getKeyBytes, long getKeyHash, long getRound)
+      implements PackedChanges.Round {}
+
+  /**
+   * A write that a head put saves.
+   *
+   * @param change null if the write has no record
+   */
+  public record HeadWrite(long version, long nextDueMillis, @Nullable CapturedChange change) {}
+
+  /** {@code scheduler} and {@code store} must end with the log. */
+  public ChangeLog(
+      long logId,
+      Scheduler scheduler,
+      LongSupplier wallMillis,
+      HistorySettings settings,
+      StoreClient store,
+      Uploader.LogConfirmation confirmation,
+      MemoryBudget budget,
+      Lifetime lifetime,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.store = store;
+    clock = new CausalClock(wallMillis);
+    memory =
+        new PooledReservation(
+            budget.getAccount("change_records", MemoryBudget.Priority.REQUEST, lifetime));
+    maxPendingBytes = Math.min(MAX_PENDING_BYTES, budget.getWorkLimitBytes() / WORK_LIMIT_DIVISOR);
+    pendingHeads = new PendingHeads(store);
+    var uploader = new Uploader(store, confirmation);
+    intervals =
+        new IntervalWriter(
+            logId,
+            scheduler,
+            settings,
+            store,
+            uploader,
+            clock,
+            () -> Math.min(openChunk.minTime, pendingHeads.getMinTime()),
+            memory,
+            metrics);
+    largeRecords = new LargeRecordWriter(scheduler, uploader, memory);
+    recordCount = metrics.getCounter("history_records_total");
+    metrics.setGauge("history_unarchived_bytes", this::getPendingBytes);
+  }
+
+  /**
+   * Sets the clock above every time that a reader has closed without this log, and then runs {@code
+   * onStarted}. The log's member object must be stored (safety rule 48).
+   */
+  public void start(Runnable onStarted) {
+    if (!settings.isEnabled()) {
+      onStarted.run();
+      return;
+    }
+    IntervalListing.readLatestTime(
+        scheduler,
+        store,
+        latestTime -> {
+          clock.advanceTo(latestTime);
+          endInterval();
+          onStarted.run();
+        });
+  }
+
+  private void endInterval() {
+    if (isActive()) {
+      intervals.endInterval();
+    }
+    scheduler.schedule(settings.intervalNanos(), this::endInterval);
+  }
+
+  private boolean isActive() {
+    if (activationTime == 0 && settings.isActiveAt(store.getFeatureLevel())) {
+      activationTime = clock.takeTime(0);
+    }
+    return activationTime != 0;
+  }
+
+  public HistorySettings getSettings() {
+    return settings;
+  }
+
+  /** Lets this log close {@code time}, which another log has reached. */
+  public void advanceClock(long time) {
+    clock.advanceTo(time);
+  }
+
+  private long getPendingBytes() {
+    return memory.getUsedBytes() + openChunk.records.getLength();
+  }
+
+  /** Returns false while the archive is too far behind for a write of {@code writeBytes}. */
+  public boolean admitsWrite(long writeBytes) {
+    return getPendingBytes()
+        < (writeBytes <= SMALL_WRITE_BYTES ? maxPendingBytes : maxPendingBytes / 2);
+  }
+
+  /**
+   * Records the write that was just applied to {@code state}. Returns the task that must run in
+   * place of {@code onSaved}.
+   */
+  public Runnable appendWrite(LoggedRound round, KeyState state, Runnable onSaved) {
+    if (!isActive()) {
+      return onSaved;
+    }
+    CapturedChange change = state.takeChange();
+    long previousTime = getPreviousTime(state);
+    if (change == null) {
+      state.setChangeTime(clock.takeTime(previousTime));
+      return onSaved;
+    }
+    Request request = change.origin().request();
+    long causeTime = Math.max(previousTime, request == null ? 0 : request.getCausalTime());
+    long time = clock.takeTime(causeTime, change.nowMillis());
+    state.setChangeTime(time);
+    if (change.isErasure()) {
+      state.setErasureChangeTime();
+    }
+    WireBuffer records = openChunk.records;
+    int start = records.getLength();
+    if (change.computeContentBytes() <= settings.maxInlineBytes()) {
+      PackedChanges.writeRecord(
+          round, state.getVersion(), state.getNextDueMillis(), change, records);
+    } else {
+      uploadLargeRecord(round, state, change, previousTime);
+      PackedChanges.writeReference(round, state.getVersion(), change.isErasure(), records);
+    }
+    PackedChanges.setTimes(records.getArray(), start, previousTime, time);
+    openChunk.addTime(time);
+    recordCount.increment();
+    return countUnsaved(onSaved);
+  }
+
+  private long getPreviousTime(KeyState state) {
+    return state.getChangeTime() != 0 ? state.getChangeTime() : activationTime;
+  }
+
+  private Runnable countUnsaved(Runnable onSaved) {
+    ChangeChunk chunk = openChunk;
+    chunk.unsavedCount++;
+    return () -> {
+      if (--chunk.unsavedCount == 0) {
+        intervals.onChunkSaved(chunk);
+      }
+      onSaved.run();
+    };
+  }
+
+  private void uploadLargeRecord(
+      LoggedRound round, KeyState state, CapturedChange change, long previousTime) {
+    var record = new WireBuffer(0);
+    PackedChanges.writeRecord(round, state.getVersion(), state.getNextDueMillis(), change, record);
+    PackedChanges.setTimes(record.getArray(), 0, previousTime, state.getChangeTime());
+    ChangeRecord reference =
+        ChangeRecord.newBuilder()
+            .setKey(new String(round.getKeyBytes(), UTF_8))
+            .setRound(round.getRound())
+            .setVersion(state.getVersion())
+            .setTime(state.getChangeTime())
+            .build();
+    largeRecords.uploadRecord(HistoryNames.getLargeRecordName(reference), record);
+    round.requireRun(state.getVersion());
+  }
+
+  /** Returns whether writes have records, so that a head may save them only under rule 49. */
+  public boolean recordsWrites() {
+    return settings.getCaptureMode(store.getFeatureLevel()) == CapturedChange.Mode.ALL;
+  }
+
+  /** Returns whether a head may save {@code writes}. An erasure's time must never change. */
+  public boolean fitsHead(List<HeadWrite> writes) {
+    long contentBytes = 0;
+    for (HeadWrite write : writes) {
+      CapturedChange change = write.change();
+      if (change != null) {
+        if (change.isErasure()) {
+          return false;
+        }
+        contentBytes += change.computeContentBytes();
+      }
+    }
+    return contentBytes <= MAX_HEAD_CONTENT_BYTES;
+  }
+
+  /**
+   * Returns the records for {@code head}, which is about to be put with {@code state}: those that
+   * it carries from an unlisted round, with new times, and those of {@code writes} (rule 49).
+   */
+  public ByteString packHeadChanges(
+      Head head, @Nullable String previousEtag, KeyState state, List<HeadWrite> writes) {
+    if (!isActive()) {
+      return head.getChanges();
+    }
+    var records = new WireBuffer(0);
+    records.writeBytes(head.getChanges());
+    byte[] carried = records.getArray();
+    // An import or an earlier release may have written the key until now.
+    long time = state.getChangeTime() != 0 ? state.getChangeTime() : clock.takeTime(0);
+    for (int offset = 0;
+        offset < records.getLength();
+        offset += PackedChanges.getLength(carried, offset)) {
+      long previousTime = offset == 0 ? PackedChanges.getPreviousTime(carried, 0) : time;
+      time = clock.takeTime(time);
+      PackedChanges.setTimes(carried, offset, previousTime, time);
+    }
+    var round =
+        new HeadRound(
+            head.getKey().getBytes(UTF_8), Text.computeHash(head.getKey()), head.getRound());
+    for (HeadWrite write : writes) {
+      long previousTime = time;
+      time = clock.takeTime(previousTime);
+      if (write.change() != null) {
+        int start = records.getLength();
+        PackedChanges.writeRecord(
+            round, write.version(), write.nextDueMillis(), write.change(), records);
+        PackedChanges.setTimes(records.getArray(), start, previousTime, time);
+      }
+    }
+    state.setChangeTime(time);
+    if (records.getLength() > 0) {
+      pendingHeads.addHead(head, previousEtag, PackedChanges.getTime(records.getArray(), 0));
+      scheduleHeadPoll();
+    }
+    return records.toByteString();
+  }
+
+  private void scheduleHeadPoll() {
+    if (!isPollingHeads && pendingHeads.getMinTime() != Long.MAX_VALUE) {
+      isPollingHeads = true;
+      scheduler.schedule(
+          HEAD_POLL_NANOS,
+          () -> {
+            isPollingHeads = false;
+            pendingHeads.pollHeads();
+            scheduleHeadPoll();
+          });
+    }
+  }
+
+  /** Adds the records of {@code head} to the commit that lists its round (safety rule 49). */
+  public void appendHeadChanges(Head head, LoggedRound round) {
+    if (head.getChanges().isEmpty() || !settings.isEnabled()) {
+      return;
+    }
+    checkInvariant(
+        pendingHeads.removeHead(head),
+        "rule 49: key=%s round=%d has change records whose times this log may have closed",
+        head.getKey(),
+        head.getRound());
+    WireBuffer records = openChunk.records;
+    int offset = records.getLength();
+    records.writeBytes(head.getChanges());
+    for (;
+        offset < records.getLength();
+        offset += PackedChanges.getLength(records.getArray(), offset)) {
+      openChunk.addTime(PackedChanges.getTime(records.getArray(), offset));
+      recordCount.increment();
+    }
+    round.runAfterAcquire(countUnsaved(() -> {}));
+  }
+
+  /** Returns the encoded {@link RecordBatch} of the records since the previous batch. */
+  public ByteString takeBatch(boolean isLogAttached) {
+    ChangeChunk chunk = openChunk;
+    if (chunk.records.getLength() == 0) {
+      return ByteString.EMPTY;
+    }
+    openChunk = new ChangeChunk(Math.min(chunk.records.getLength(), settings.flushBytes()));
+    intervals.addChunk(chunk, isLogAttached);
+    return chunk.encodedBatch;
+  }
+
+  /** Adds the records of all batches so far that are not archived. */
+  public void fillRoot(Root.Builder root) {
+    intervals.fillRoot(root);
+  }
+
+  /** Runs {@code callback} once a run may save the writes so far. */
+  public void runAfterLargeRecords(Runnable callback) {
+    largeRecords.runAfterUploads(callback);
+  }
+
+  /** Runs {@code callback} once no later root has a record of a batch so far. */
+  public void runAfterArchive(Runnable callback) {
+    intervals.runAfterArchive(callback);
+  }
+}

@@ -1,0 +1,163 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.proto.BlockIndex;
+import io.orgledger.internal.proto.ChangeFile;
+import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+
+/** A cursor over the matching records of a section or of consecutive files, which it loads. */
+final class ChangeSource {
+  private static final byte[] NO_RECORDS = new byte[0];
+
+  private final ChangeFilter filter;
+  private final String namePrefix;
+  private final Queue<ChangeFile> files = new ArrayDeque<>();
+  private final Queue<GetRequest> ranges = new ArrayDeque<>();
+  private final Deque<StoredBlocks> loadedRanges = new ArrayDeque<>();
+  private final int rangeBytes;
+  private long loadedBytes;
+
+  /** The current block, and the offset of the current record in it. */
+  byte[] records = NO_RECORDS;
+
+  int offset;
+  long keyHash;
+  long time;
+
+  private ChangeSource(ChangeFilter filter, String namePrefix, int rangeBytes) {
+    this.filter = filter;
+    this.namePrefix = namePrefix;
+    this.rangeBytes = rangeBytes;
+  }
+
+  static ChangeSource ofSection(StoredBlocks section, ChangeFilter filter) {
+    var source = new ChangeSource(filter, "", 0);
+    source.addRange(section);
+    return source;
+  }
+
+  /** {@code rangeBytes} is the size of one read, of which the source keeps at most two. */
+  static ChangeSource ofFiles(
+      int partition, List<ChangeFile> files, ChangeFilter filter, int rangeBytes) {
+    var source = new ChangeSource(filter, HistoryNames.getPartitionPrefix(partition), rangeBytes);
+    files.stream()
+        .filter(file -> filter.overlapsBounds(file.getBounds()))
+        .forEach(source.files::add);
+    return source;
+  }
+
+  /** Opens a source for each of {@code runs} that {@code filter} overlaps. */
+  static void openRuns(
+      ArchiveTask task,
+      StoredManifest stored,
+      List<ChangeRun> runs,
+      ChangeFilter filter,
+      int totalRangeBytes,
+      ArchiveTask.Callback<List<ChangeSource>> callback) {
+    List<ChangeRun> overlapping = runs.stream().filter(filter::overlapsRun).toList();
+    int rangeBytes = totalRangeBytes / Math.max(1, overlapping.size());
+    task.<ChangeRun, ChangeSource>mapAll(
+        overlapping,
+        (run, onOpened) ->
+            stored.readFiles(
+                task,
+                run,
+                files -> onOpened.accept(ofFiles(stored.partition(), files, filter, rangeBytes))),
+        callback);
+  }
+
+  private void addRange(StoredBlocks range) {
+    if (!range.blocks().isEmpty()) {
+      loadedRanges.add(range);
+      loadedBytes += range.blocks().size();
+    }
+  }
+
+  boolean hasUnloadedBlocks() {
+    return !ranges.isEmpty() || !files.isEmpty();
+  }
+
+  /** Holds early, so that the sources of a merge load together. */
+  boolean needsLoad() {
+    return hasUnloadedBlocks() && loadedBytes <= rangeBytes / 2;
+  }
+
+  void loadBlocks(ArchiveTask task, Runnable onLoaded) {
+    GetRequest range = ranges.poll();
+    ChangeFile file = range == null ? files.poll() : null;
+    if (range != null) {
+      task.readContent(
+          range,
+          blocks -> {
+            addRange(new StoredBlocks(range.name(), blocks));
+            onLoaded.run();
+          });
+    } else if (file == null) {
+      onLoaded.run();
+    } else if (file.getIndexLength() == 0) {
+      ranges.add(GetRequest.ofRange(namePrefix + file.getName(), 0, file.getBlocksLength()));
+      loadBlocks(task, onLoaded);
+    } else {
+      String name = namePrefix + file.getName();
+      task.readContent(
+          GetRequest.ofRange(name, file.getBlocksLength(), file.getIndexLength()),
+          frame -> {
+            selectRanges(name, ObjectFormat.CHANGE_INDEX.decode(name, frame, BlockIndex.parser()));
+            loadBlocks(task, onLoaded);
+          });
+    }
+  }
+
+  private void selectRanges(String name, BlockIndex index) {
+    long end = 0;
+    int length = 0;
+    for (int block = 0; block <= index.getLengthsCount(); block++) {
+      boolean matches =
+          block < index.getLengthsCount() && filter.overlapsBounds(index.getBounds(block));
+      if (length > 0 && (!matches || length >= rangeBytes)) {
+        ranges.add(GetRequest.ofRange(name, end - length, length));
+        length = 0;
+      }
+      if (block < index.getLengthsCount()) {
+        end += index.getLengths(block);
+        length += matches ? index.getLengths(block) : 0;
+      }
+    }
+  }
+
+  void skipRecord() {
+    offset += PackedChanges.getLength(records, offset);
+  }
+
+  /** Moves to the first matching record from the current one on; false if none is loaded. */
+  boolean findRecord() throws CorruptObjectException {
+    while (true) {
+      for (; offset < records.length; skipRecord()) {
+        if (filter.matchesRecord(records, offset)) {
+          keyHash = PackedChanges.getKeyHash(records, offset);
+          time = PackedChanges.getTime(records, offset);
+          return true;
+        }
+      }
+      StoredBlocks range = loadedRanges.poll();
+      offset = 0;
+      if (range == null) {
+        records = NO_RECORDS;
+        return false;
+      }
+      records = ChangeBlocks.decodeFirstBlock(range.objectName(), range.blocks());
+      int length = ChangeBlocks.getFirstLength(range.objectName(), range.blocks());
+      loadedBytes -= length;
+      if (length < range.blocks().size()) {
+        loadedRanges.addFirst(
+            new StoredBlocks(range.objectName(), range.blocks().substring(length)));
+      }
+    }
+  }
+}

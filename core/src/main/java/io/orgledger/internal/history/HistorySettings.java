@@ -1,0 +1,82 @@
+package io.orgledger.internal.history;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.state.CapturedChange;
+import io.orgledger.internal.store.FeatureLevel;
+
+/**
+ * The retention and the sizes of the change history. Sizes of records are uncompressed.
+ *
+ * @param isEnabled false turns off causal time and all objects of the history, which only a cluster
+ *     that has never had them allows
+ * @param retentionMillis how long records are kept; with 0, only erasures are recorded
+ * @param intervalNanos the longest time between two interval objects of a log
+ * @param flushBytes the size of the records at which an attached log puts an interval object early
+ * @param maxInlineBytes the size above which a record has its own object
+ * @param blockBytes the size of the records that are compressed together
+ * @param fileBytes the stored size of a file
+ * @param stepBytes the stored size that one step of a partition's maintenance reads or writes
+ * @param mergeRunCount the number of runs of one level that are merged
+ * @param ingestDelayNanos the longest time for which records stay only in interval objects
+ */
+public record HistorySettings(
+    boolean isEnabled,
+    long retentionMillis,
+    long intervalNanos,
+    int flushBytes,
+    int maxInlineBytes,
+    int blockBytes,
+    int fileBytes,
+    int stepBytes,
+    int mergeRunCount,
+    long ingestDelayNanos) {
+  public static final HistorySettings DEFAULT =
+      new HistorySettings(
+          true,
+          DAYS.toMillis(35),
+          SECONDS.toNanos(5),
+          512 << 10,
+          128 << 10,
+          64 << 10,
+          2 << 20,
+          8 << 20,
+          48,
+          SECONDS.toNanos(60));
+
+  /** Makes a short test reach every kind of object and step. */
+  public static final HistorySettings TINY =
+      new HistorySettings(
+          true, DAYS.toMillis(35), MILLISECONDS.toNanos(500), 4000, 1500, 300, 900, 3000, 3, 0);
+
+  public static final HistorySettings DISABLED =
+      new HistorySettings(false, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  public HistorySettings withRetentionMillis(long millis) {
+    return new HistorySettings(
+        isEnabled,
+        millis,
+        intervalNanos,
+        flushBytes,
+        maxInlineBytes,
+        blockBytes,
+        fileBytes,
+        stepBytes,
+        mergeRunCount,
+        ingestDelayNanos);
+  }
+
+  /** Returns whether writes get causal times, and logs put interval objects, at {@code level}. */
+  public boolean isActiveAt(FeatureLevel level) {
+    return isEnabled && level.isAtLeast(FeatureLevel.LEVEL_3);
+  }
+
+  public CapturedChange.Mode getCaptureMode(FeatureLevel level) {
+    if (!isActiveAt(level)) {
+      return CapturedChange.Mode.NONE;
+    }
+    return retentionMillis > 0 ? CapturedChange.Mode.ALL : CapturedChange.Mode.ERASURES;
+  }
+}

@@ -1,0 +1,174 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The interval objects and members at one time, from which a reader computes the closed time
+ * (safety rule 48). Manifests must be read after it, since they cover the deleted objects.
+ *
+ * @param maxTime bounds the closed time: a log that joins after the listing starts above it
+ */
+record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long maxTime) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IntervalListing.class);
+
+  static void listIntervals(StoreClient store, Consumer<List<Interval>> callback) {
+    store.listAll(ObjectNames.INTERVAL_PREFIX, names -> callback.accept(parseNames(names)));
+  }
+
+  static List<Interval> parseNames(List<String> names) {
+    return names.stream().map(HistoryNames::parseIntervalName).filter(Objects::nonNull).toList();
+  }
+
+  static long findLatestTime(List<Interval> intervals) {
+    return intervals.stream().mapToLong(Interval::getEndTime).max().orElse(0);
+  }
+
+  /** Passes on a time that is at least every time that a reader has closed. */
+  static void readLatestTime(Scheduler scheduler, StoreClient store, LongConsumer callback) {
+    listIntervals(
+        store,
+        intervals -> {
+          long listedTime = findLatestTime(intervals);
+          new ArchiveTask(scheduler, store, failure -> {})
+              .<StoredManifest, Long>mapAll(
+                  StoredManifest.listAbsent(),
+                  (absent, onRead) -> readEndTime(scheduler, store, absent, onRead),
+                  endTimes -> callback.accept(Math.max(listedTime, Collections.max(endTimes))));
+        });
+  }
+
+  /** A damaged manifest stops the deletion of interval objects, so the listing covers its time. */
+  private static void readEndTime(
+      Scheduler scheduler, StoreClient store, StoredManifest absent, Consumer<Long> callback) {
+    Consumer<ArchiveTask.Failure> onDamage =
+        failure -> {
+          LOGGER.error("cannot read the history's manifest: {}", failure.reason());
+          callback.accept(0L);
+        };
+    absent.reload(
+        new ArchiveTask(scheduler, store, onDamage),
+        stored -> callback.accept(stored.manifest().getEndTime()));
+  }
+
+  static void load(StoreClient store, Consumer<IntervalListing> callback) {
+    listIntervals(store, earlier -> load(store, earlier, callback));
+  }
+
+  /**
+   * Lists the members and then the objects. A log that is retired by the first listing has its end
+   * marker in the second, and one that joins after the first has seen the {@code earlier} objects.
+   */
+  static void load(StoreClient store, List<Interval> earlier, Consumer<IntervalListing> callback) {
+    store.listAll(
+        ObjectNames.MEMBER_PREFIX,
+        names -> {
+          Set<Long> logIds = new HashSet<>();
+          names.forEach(name -> ObjectNames.parseMemberLogId(name).ifPresent(logIds::add));
+          listIntervals(
+              store,
+              intervals ->
+                  callback.accept(new IntervalListing(intervals, logIds, findLatestTime(earlier))));
+        });
+  }
+
+  /**
+   * Returns the objects that may have records after {@code manifestTime}, without those of retired
+   * logs whose end markers were deleted. An end marker stands for its sealed object.
+   */
+  List<Interval> listUsableObjects(long manifestTime) {
+    Set<Long> logIds = listLogIds();
+    return intervals.stream()
+        .filter(interval -> logIds.contains(interval.getLogId()))
+        .filter(
+            interval ->
+                interval.getKind() != Interval.Kind.KIND_SEALED
+                    && interval.getEndTime() > manifestTime)
+        .toList();
+  }
+
+  private Set<Long> listLogIds() {
+    Set<Long> logIds = new HashSet<>(memberLogIds);
+    intervals.stream()
+        .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
+        .forEach(marker -> logIds.add(marker.getLogId()));
+    return logIds;
+  }
+
+  /**
+   * Returns the time up to which a manifest that ends at {@code manifestTime} and the listed
+   * objects have all records. The objects in {@code placeholders} have no content yet.
+   */
+  long computeClosedTime(long manifestTime, Set<Interval> placeholders) {
+    Map<Long, List<Interval>> intervalsByLogId = new HashMap<>();
+    for (Interval interval : intervals) {
+      if (interval.getKind() != Interval.Kind.KIND_SEALED && !placeholders.contains(interval)) {
+        intervalsByLogId
+            .computeIfAbsent(interval.getLogId(), unused -> new ArrayList<>())
+            .add(interval);
+      }
+    }
+    long closedTime = maxTime;
+    for (long logId : listLogIds()) {
+      closedTime =
+          Math.min(
+              closedTime,
+              followChain(intervalsByLogId.getOrDefault(logId, List.of()), manifestTime));
+    }
+    return Math.max(closedTime, manifestTime);
+  }
+
+  /** A listing is not atomic, so an object counts only if all its predecessors are covered. */
+  private static long followChain(List<Interval> intervalsOfLog, long manifestTime) {
+    long coveredTime = manifestTime;
+    long closedTime = 0;
+    for (Interval interval :
+        intervalsOfLog.stream().sorted(Comparator.comparingLong(Interval::getStartTime)).toList()) {
+      if (interval.getStartTime() > coveredTime) {
+        break;
+      }
+      if (interval.getKind() == Interval.Kind.KIND_END) {
+        return Long.MAX_VALUE;
+      }
+      coveredTime = Math.max(coveredTime, interval.getEndTime());
+      closedTime = Math.max(closedTime, interval.getClosedTime());
+    }
+    return closedTime;
+  }
+
+  /** Returns the longest retention of a member, so that one wrong setting deletes nothing. */
+  OptionalLong findRetentionMillis() {
+    return intervals.stream()
+        .filter(
+            interval ->
+                interval.getKind() == Interval.Kind.KIND_OPEN
+                    && memberLogIds.contains(interval.getLogId()))
+        .mapToLong(Interval::getRetentionMillis)
+        .max();
+  }
+
+  static int getSectionLength(Interval interval, int partition) {
+    return interval.getSectionLengthsCount() == 0 ? 0 : interval.getSectionLengths(partition);
+  }
+
+  /** Returns whether the object itself has records, as opposed to an end marker. */
+  static boolean hasContent(Interval interval) {
+    return interval.getSectionLengthsCount() > 0 && interval.getKind() != Interval.Kind.KIND_END;
+  }
+}

@@ -1,0 +1,162 @@
+package io.orgledger.internal.history;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.ChangeBounds;
+import io.orgledger.internal.proto.ChangeFile;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.HistoryManifest;
+import io.orgledger.internal.store.CorruptObjectException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The update that removes the records before a partition's pending erasures (safety rule 52). */
+final class PartitionEraser {
+  private final ManifestUpdate update;
+  private final ArchiveTask task;
+  private final HistorySettings settings;
+
+  /** The latest pending erasure of each key. */
+  private final Map<ByteString, ChangeRecord> erasuresByKey = new LinkedHashMap<>();
+
+  /** The latest time of an erasure of a key with each hash. */
+  private final NavigableMap<Long, Long> timesByKeyHash = new TreeMap<>();
+
+  private PartitionEraser(ManifestUpdate update, HistorySettings settings) {
+    this.update = update;
+    this.settings = settings;
+    task = update.task;
+    for (ChangeRecord erasure : update.base.manifest().getPendingErasuresList()) {
+      erasuresByKey.put(erasure.getKeyBytes(), erasure);
+      timesByKeyHash.merge(Text.computeHash(erasure.getKey()), erasure.getTime(), Math::max);
+    }
+  }
+
+  static void applyErasures(ManifestUpdate update, HistorySettings settings, Runnable onApplied) {
+    var eraser = new PartitionEraser(update, settings);
+    eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied));
+  }
+
+  private void rewriteRuns(Runnable onRewritten) {
+    HistoryManifest manifest = update.base.manifest();
+    List<ChangeRun> runs = new ArrayList<>(manifest.getRunsList());
+    if (manifest.hasMerge()) {
+      runs.add(manifest.getMerge().getOutput());
+    }
+    task.<Integer, ChangeRun>mapAll(
+        IntStream.range(0, runs.size()).boxed().toList(),
+        settings.stepBytes() / settings.fileBytes(),
+        (index, onDone) -> rewriteRun(runs.get(index), index == manifest.getRunsCount(), onDone),
+        rewritten -> {
+          update
+              .next
+              .clearPendingErasures()
+              .clearRuns()
+              .addAllRuns(rewritten.subList(0, manifest.getRunsCount()));
+          if (manifest.hasMerge()) {
+            update.next.getMergeBuilder().setOutput(rewritten.get(manifest.getRunsCount()));
+          }
+          onRewritten.run();
+        });
+  }
+
+  private void rewriteRun(ChangeRun run, boolean isMergeOutput, Consumer<ChangeRun> callback) {
+    update.base.readFiles(
+        task,
+        run,
+        files ->
+            task.<ChangeFile, List<ChangeFile>>mapAll(
+                files,
+                /* maxConcurrency= */ 1,
+                this::rewriteFile,
+                replacements -> {
+                  List<ChangeFile> remaining = replacements.stream().flatMap(List::stream).toList();
+                  if (remaining.equals(files)) {
+                    callback.accept(run);
+                  } else if (isMergeOutput) {
+                    callback.accept(run.toBuilder().clearFiles().addAllFiles(remaining).build());
+                  } else {
+                    update.replaceFiles(run, remaining, callback);
+                  }
+                }));
+  }
+
+  private void rewriteFile(ChangeFile file, Consumer<List<ChangeFile>> callback) {
+    ChangeBounds bounds = file.getBounds();
+    if (timesByKeyHash
+        .subMap(bounds.getMinKeyHash(), true, bounds.getMaxKeyHash(), true)
+        .values()
+        .stream()
+        .noneMatch(time -> bounds.getMinTime() < time)) {
+      callback.accept(List.of(file));
+      return;
+    }
+    if (isErased(file.getOnlyKeyBytes(), bounds.getMaxTime())) {
+      update.next.addDroppedNames(file.getName());
+      callback.accept(List.of());
+      return;
+    }
+    var sink = new ErasingSink();
+    ChangeMerge.mergeSources(
+        task,
+        List.of(
+            ChangeSource.ofFiles(
+                update.base.partition(), List.of(file), ChangeFilter.ALL, Integer.MAX_VALUE)),
+        sink,
+        unused -> {
+          if (sink.hasDroppedRecord) {
+            update.next.addDroppedNames(file.getName());
+            update.uploadFiles(sink.builder, callback::accept);
+          } else {
+            callback.accept(List.of(file));
+          }
+        });
+  }
+
+  private boolean isErased(ByteString key, long time) {
+    ChangeRecord erasure = erasuresByKey.get(key);
+    return erasure != null && time < erasure.getTime();
+  }
+
+  private final class ErasingSink implements ChangeMerge.Sink {
+    final FileBuilder builder = new FileBuilder(settings, Long.MAX_VALUE);
+    boolean hasDroppedRecord;
+
+    @Override
+    public void addRecord(byte[] records, int offset) throws CorruptObjectException {
+      if (isErased(
+          PackedChanges.getKeyBytes(records, offset), PackedChanges.getTime(records, offset))) {
+        hasDroppedRecord = true;
+      } else {
+        builder.addRecord(records, offset);
+      }
+    }
+
+    @Override
+    public boolean isFull() {
+      return false;
+    }
+  }
+
+  /** An unsaved write of an earlier round can have left a large record with any version. */
+  private void deleteLargeRecords(Runnable onDeleted) {
+    task.<ChangeRecord, Boolean>mapAll(
+        List.copyOf(erasuresByKey.values()),
+        (erasure, onDone) ->
+            StoredManifest.deleteLargeRecords(
+                task,
+                HistoryNames.getLargeRecordPrefix(erasure.getKey()),
+                record ->
+                    record.getRound() < erasure.getRound()
+                        || record.getVersion() < erasure.getVersion(),
+                () -> onDone.accept(true)),
+        unused -> onDeleted.run());
+  }
+}

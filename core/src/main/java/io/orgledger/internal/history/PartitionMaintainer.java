@@ -1,0 +1,285 @@
+package io.orgledger.internal.history;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Problem;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.HistoryManifest;
+import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.store.StoreClient;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which updates one partition needs, and runs them one at a time. It has no authority: the
+ * manifest's compare-and-swap orders the updates of several replicas.
+ */
+final class PartitionMaintainer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMaintainer.class);
+
+  /** Empty interval objects are left for this many ingest delays, which spares an idle cluster. */
+  private static final int IDLE_DELAY_FACTOR = 5;
+
+  /** Bounds the listing of the interval objects. */
+  private static final int MAX_PENDING_OBJECT_COUNT = 1000;
+
+  /** The steps of merges between two ingests; each record is merged twice. */
+  private static final int MAX_MERGE_STEP_COUNT = 3;
+
+  /** A concurrent update explains a few failures, but not this many in a row. */
+  private static final int MAX_STALE_FAILURE_COUNT = 10;
+
+  private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(30);
+
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final HistorySettings settings;
+  private final PartitionCompactor compactor;
+  private final Metrics metrics;
+  private final Map<Step, StepFailure> failures = new EnumMap<>(Step.class);
+  private StoredManifest stored;
+
+  /** The sequence number of the last manifest that this replica has swept. */
+  private long sweptSequence;
+
+  private long lastPassNanos;
+
+  private enum Step {
+    READ,
+    INGEST,
+    ERASE,
+    EXPIRE,
+    MERGE
+  }
+
+  /** The latest of {@code count} consecutive failures. */
+  private record StepFailure(ArchiveTask.Failure failure, int count, long nanos) {
+    boolean isPersistent() {
+      return !failure.isStale() || count >= MAX_STALE_FAILURE_COUNT;
+    }
+  }
+
+  PartitionMaintainer(
+      int partition,
+      Scheduler scheduler,
+      StoreClient store,
+      HistorySettings settings,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.settings = settings;
+    this.metrics = metrics;
+    compactor = new PartitionCompactor(settings);
+    stored = StoredManifest.ofAbsent(partition);
+    lastPassNanos = scheduler.getNanos();
+  }
+
+  /** Returns whether {@code intervals} or the last manifest call for a pass. */
+  boolean isPassDue(List<Interval> intervals) {
+    List<Interval> pending =
+        intervals.stream()
+            .filter(interval -> interval.getEndTime() > stored.manifest().getEndTime())
+            .toList();
+    long delayNanos =
+        settings.ingestDelayNanos()
+            * (pending.stream().anyMatch(IntervalListing::hasContent) ? 1 : IDLE_DELAY_FACTOR);
+    return hasBacklog(intervals)
+        || scheduler.getNanos() - lastPassNanos >= delayNanos
+        || pending.size() >= MAX_PENDING_OBJECT_COUNT
+        || stored.manifest().getPendingErasuresCount() > 0
+        || intervals.stream()
+            .anyMatch(interval -> interval.getHasErasure() && IntervalListing.hasContent(interval));
+  }
+
+  /** Returns whether a merge is running, or {@code intervals} fill most of a step. */
+  boolean hasBacklog(List<Interval> intervals) {
+    long pendingBytes =
+        intervals.stream()
+            .filter(interval -> interval.getEndTime() > stored.manifest().getEndTime())
+            .mapToLong(interval -> IntervalListing.getSectionLength(interval, stored.partition()))
+            .sum();
+    return stored.manifest().hasMerge() || pendingBytes >= settings.stepBytes() / 4 * 3L;
+  }
+
+  /**
+   * Runs the updates that are due, and reports whether the manifest has changed.
+   *
+   * @param expiryMillis the epoch time from which the retention counts back, or 0 if unknown
+   */
+  void runPass(IntervalListing listing, long expiryMillis, Consumer<Boolean> callback) {
+    lastPassNanos = scheduler.getNanos();
+    new Pass(listing, expiryMillis, callback).readManifest();
+  }
+
+  void listProblems(Consumer<Problem> sink) {
+    failures.forEach(
+        (step, last) -> {
+          if (last.isPersistent()) {
+            String description =
+                "partition %d of the history fails in step %s: %s"
+                    .formatted(stored.partition(), step, last.failure().reason());
+            sink.accept(new Problem(Problem.Kind.HISTORY, null, description));
+          }
+        });
+  }
+
+  private final class Pass {
+    private final IntervalListing listing;
+    private final long expiryMillis;
+    private final long retentionMillis;
+    private final Consumer<Boolean> callback;
+    private boolean hasChanged;
+
+    Pass(IntervalListing listing, long expiryMillis, Consumer<Boolean> callback) {
+      this.listing = listing;
+      this.expiryMillis = expiryMillis;
+      this.callback = callback;
+      retentionMillis =
+          Math.max(settings.retentionMillis(), listing.findRetentionMillis().orElse(0));
+    }
+
+    void readManifest() {
+      ArchiveTask task = createTask(Step.READ, this::finish);
+      stored.reload(
+          task,
+          current -> {
+            stored = current;
+            failures.remove(Step.READ);
+            if (current.manifest().getSequence() == sweptSequence) {
+              ingestIntervals();
+              return;
+            }
+            current.sweepGarbage(
+                task,
+                () -> {
+                  sweptSequence = current.manifest().getSequence();
+                  ingestIntervals();
+                });
+          });
+    }
+
+    /** Erasures and the size of the listing depend on it, so it catches up before any merge. */
+    private void ingestIntervals() {
+      long previousTime = stored.manifest().getEndTime();
+      runUpdate(
+          Step.INGEST,
+          (update, commit) ->
+              compactor.ingestIntervals(
+                  update,
+                  listing,
+                  hasAdvanced -> {
+                    if (hasAdvanced) {
+                      commit.run();
+                    } else {
+                      applyErasures();
+                    }
+                  }),
+          () -> {
+            if (stored.manifest().getEndTime() > previousTime) {
+              ingestIntervals();
+            } else {
+              applyErasures();
+            }
+          });
+    }
+
+    private void applyErasures() {
+      if (stored.manifest().getPendingErasuresCount() == 0) {
+        dropExpiredRuns();
+      } else {
+        runUpdate(
+            Step.ERASE,
+            (update, commit) -> PartitionEraser.applyErasures(update, settings, commit),
+            this::dropExpiredRuns);
+      }
+    }
+
+    private void dropExpiredRuns() {
+      List<ChangeRun> expired =
+          PartitionCompactor.findExpiredRuns(
+              stored.manifest(), MILLISECONDS.toMicros(expiryMillis - retentionMillis));
+      if (expired.isEmpty()) {
+        mergeRuns(0);
+      } else {
+        runUpdate(
+            Step.EXPIRE,
+            (update, commit) -> PartitionCompactor.dropRuns(update, expired, commit),
+            () -> mergeRuns(0));
+      }
+    }
+
+    private void mergeRuns(int stepCount) {
+      HistoryManifest.Merge merge = compactor.findMerge(stored.manifest(), retentionMillis);
+      if (merge == null || stepCount == MAX_MERGE_STEP_COUNT) {
+        finish();
+      } else {
+        runUpdate(
+            Step.MERGE,
+            (update, commit) -> compactor.advanceMerge(update, merge, commit),
+            () -> mergeRuns(stepCount + 1));
+      }
+    }
+
+    private void finish() {
+      callback.accept(hasChanged);
+    }
+
+    /** A damaged object stops only the steps that need it. */
+    private void runUpdate(Step step, BiConsumer<ManifestUpdate, Runnable> body, Runnable next) {
+      StepFailure last = failures.get(step);
+      if (last != null
+          && last.isPersistent()
+          && scheduler.getNanos() - last.nanos() < FAILURE_PAUSE_NANOS) {
+        next.run();
+        return;
+      }
+      var update = new ManifestUpdate(createTask(step, next), stored, settings);
+      body.accept(
+          update,
+          () ->
+              update.commit(
+                  committed -> {
+                    stored = committed;
+                    sweptSequence = committed.manifest().getSequence();
+                    hasChanged = true;
+                    failures.remove(step);
+                    metrics
+                        .getCounter(
+                            "history_updates_total{step=\""
+                                + step.name().toLowerCase(Locale.ROOT)
+                                + "\"}")
+                        .increment();
+                    next.run();
+                  }));
+    }
+
+    private ArchiveTask createTask(Step step, Runnable onDamage) {
+      return new ArchiveTask(
+          scheduler,
+          store,
+          failure -> {
+            StepFailure last = failures.get(step);
+            failures.put(
+                step,
+                new StepFailure(
+                    failure, last == null ? 1 : last.count() + 1, scheduler.getNanos()));
+            LOGGER.debug(
+                "partition {}: step {} failed: {}", stored.partition(), step, failure.reason());
+            if (failure.isStale()) {
+              finish();
+            } else {
+              onDamage.run();
+            }
+          });
+    }
+  }
+}

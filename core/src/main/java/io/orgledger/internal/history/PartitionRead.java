@@ -1,0 +1,130 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.HistoryManifest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to read a page of a partition. A page lies in a window of time, which is one run or
+ * some interval objects, and has that window's records in the order of key hash and time.
+ */
+final class PartitionRead {
+  private static final int MAX_READ_AHEAD_BYTES = 2 << 20;
+
+  private final ArchiveTask task;
+  private final PartitionCursor cursor;
+  private final long maxTime;
+  private final long maxBytes;
+  private final IntervalListing listing;
+  private final StoredManifest stored;
+  private final HistoryManifest manifest;
+  private final Consumer<ArchiveResult> callback;
+
+  PartitionRead(
+      ArchiveTask task,
+      PartitionCursor cursor,
+      long maxTime,
+      long maxBytes,
+      IntervalListing listing,
+      StoredManifest stored,
+      Consumer<ArchiveResult> callback) {
+    this.task = task;
+    this.cursor = cursor;
+    this.maxTime = maxTime;
+    this.maxBytes = maxBytes;
+    this.listing = listing;
+    this.stored = stored;
+    this.callback = callback;
+    manifest = stored.manifest();
+  }
+
+  void start() {
+    long afterTime =
+        cursor.equals(PartitionCursor.OLDEST) ? manifest.getStartTime() : cursor.time();
+    if (afterTime < manifest.getStartTime()) {
+      callback.accept(
+          new ArchiveResult.Gap(ArchiveResult.Cause.EXPIRED, 0, stored.describeRetention()));
+      return;
+    }
+    boolean isResumed = cursor.windowEndTime() > cursor.time();
+    long maxEndTime =
+        isResumed ? cursor.windowEndTime() : Math.min(maxTime, findWindowEnd(afterTime));
+    var range =
+        new PartitionTail.Range(
+            Math.max(afterTime, manifest.getEndTime()),
+            maxEndTime,
+            isResumed ? Long.MAX_VALUE : PartitionTail.MAX_TAIL_BYTES);
+    PartitionTail.load(
+        task,
+        listing,
+        stored,
+        range,
+        tail -> {
+          if (tail.endTime() <= afterTime || (isResumed && tail.endTime() < maxEndTime)) {
+            callback.accept(
+                new ArchiveResult.PartitionRecords(List.of(), cursor, /* hasMore= */ false));
+          } else {
+            readWindow(afterTime, tail);
+          }
+        });
+  }
+
+  private long findWindowEnd(long afterTime) {
+    return manifest.getRunsList().stream()
+        .mapToLong(ChangeRun::getEndTime)
+        .filter(endTime -> endTime > afterTime)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private void readWindow(long afterTime, PartitionTail tail) {
+    ChangeFilter filter =
+        ChangeFilter.ofTimes(afterTime, tail.endTime())
+            .withPosition(cursor.positionKeyHash(), cursor.positionTime());
+    Map<String, Long> erasureTimesByKey = new HashMap<>();
+    manifest
+        .getPendingErasuresList()
+        .forEach(erasure -> erasureTimesByKey.put(erasure.getKey(), erasure.getTime()));
+    var collector =
+        new RecordCollector(
+            maxBytes,
+            record -> record.getTime() >= erasureTimesByKey.getOrDefault(record.getKey(), 0L),
+            record -> false);
+    ChangeSource.openRuns(
+        task,
+        stored,
+        manifest.getRunsList(),
+        filter,
+        (int) Math.min(maxBytes, MAX_READ_AHEAD_BYTES),
+        runSources -> {
+          List<ChangeSource> sources = new ArrayList<>(runSources);
+          // Interval objects repeat the records that the manifest has, also erased ones.
+          sources.addAll(
+              tail.openSources(
+                  filter.withTimes(Math.max(afterTime, manifest.getEndTime()), tail.endTime())));
+          ChangeMerge.mergeSources(
+              task,
+              sources,
+              collector,
+              result -> finishPage(afterTime, tail, collector.records, result));
+        });
+  }
+
+  private void finishPage(
+      long afterTime, PartitionTail tail, List<ChangeRecord> records, ChangeMerge.Result result) {
+    PartitionCursor next =
+        result.isComplete()
+            ? PartitionCursor.afterTime(tail.endTime())
+            : new PartitionCursor(afterTime, tail.endTime(), result.keyHash(), result.time());
+    boolean hasMore = next.time() < Math.min(maxTime, tail.closedTime());
+    RecordCollector.resolveReferences(
+        task,
+        records,
+        resolved -> callback.accept(new ArchiveResult.PartitionRecords(resolved, next, hasMore)));
+  }
+}

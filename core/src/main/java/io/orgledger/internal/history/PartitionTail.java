@@ -1,0 +1,108 @@
+package io.orgledger.internal.history;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The sections of interval objects that have a partition's records after some time.
+ *
+ * @param endTime the sections have all records up to this time, and some later ones
+ * @param closedTime at least {@code endTime}; later if further sections did not fit
+ */
+record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections) {
+  /** The stored size of the interval objects' sections that one step of a read loads. */
+  static final int MAX_TAIL_BYTES = 4 << 20;
+
+  /** The least heap of an open section, so that the size limit also bounds their number. */
+  private static final int MIN_SECTION_BYTES = 4 << 10;
+
+  /**
+   * The part of the tail to load.
+   *
+   * @param afterTime at least the manifest's end time
+   * @param maxBytes the stored size at which the tail ends before {@code maxEndTime}
+   */
+  record Range(long afterTime, long maxEndTime, long maxBytes) {}
+
+  static void load(
+      ArchiveTask task,
+      IntervalListing listing,
+      StoredManifest stored,
+      Range range,
+      ArchiveTask.Callback<PartitionTail> callback) {
+    long manifestTime = stored.manifest().getEndTime();
+    int partition = stored.partition();
+    long endTime = Math.min(range.maxEndTime(), listing.computeClosedTime(manifestTime, Set.of()));
+    List<Interval> selected = new ArrayList<>();
+    long totalBytes = 0;
+    for (Interval interval :
+        listing.listUsableObjects(range.afterTime()).stream()
+            .filter(object -> IntervalListing.getSectionLength(object, partition) > 0)
+            .sorted(Comparator.comparingLong(Interval::getAfterTime))
+            .toList()) {
+      if (totalBytes >= range.maxBytes() && interval.getAfterTime() > range.afterTime()) {
+        endTime = Math.min(endTime, interval.getAfterTime());
+      }
+      if (Math.max(interval.getAfterTime(), range.afterTime()) >= endTime) {
+        break;
+      }
+      selected.add(interval);
+      totalBytes +=
+          Math.max(
+              IntervalListing.getSectionLength(interval, partition),
+              Math.min(MIN_SECTION_BYTES, range.maxBytes() / 16));
+    }
+    long selectedTime = endTime;
+    Set<Interval> placeholders = new HashSet<>();
+    task.<Interval, StoredBlocks>mapAll(
+        selected,
+        (interval, onRead) -> readSection(task, interval, partition, placeholders, onRead),
+        sections -> {
+          long closedTime = listing.computeClosedTime(manifestTime, placeholders);
+          callback.accept(
+              new PartitionTail(Math.min(selectedTime, closedTime), closedTime, sections));
+        });
+  }
+
+  private static void readSection(
+      ArchiveTask task,
+      Interval interval,
+      int partition,
+      Set<Interval> placeholders,
+      Consumer<StoredBlocks> callback) {
+    boolean isMarker = interval.getKind() == Interval.Kind.KIND_END;
+    String name =
+        HistoryNames.getIntervalName(
+            isMarker ? interval.toBuilder().setKind(Interval.Kind.KIND_SEALED).build() : interval);
+    long offset = IntStream.range(0, partition).mapToLong(interval::getSectionLengths).sum();
+    int length = interval.getSectionLengths(partition);
+    task.store.get(
+        GetRequest.ofRange(name, offset, length),
+        result -> {
+          if (!(result instanceof Found found)) {
+            task.fail(/* isStale= */ true, "object " + name + ": absent");
+          } else if (found.body().size() == length) {
+            callback.accept(new StoredBlocks(name, found.body()));
+          } else if (isMarker) {
+            task.fail(/* isStale= */ true, "object " + name + ": has no content");
+          } else {
+            // The upload is running, or its log was sealed first.
+            placeholders.add(interval);
+            callback.accept(new StoredBlocks(name, ByteString.EMPTY));
+          }
+        });
+  }
+
+  List<ChangeSource> openSources(ChangeFilter filter) {
+    return sections.stream().map(section -> ChangeSource.ofSection(section, filter)).toList();
+  }
+}

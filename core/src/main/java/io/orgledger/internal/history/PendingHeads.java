@@ -1,0 +1,104 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Absent;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The head puts of one log that have change records and may still start a round. Such a round's
+ * acquire logs the records with their times, so the log must not close those (safety rule 49).
+ */
+final class PendingHeads {
+  private final StoreClient store;
+  private final Map<String, List<PendingHead>> headsByKey = new LinkedHashMap<>();
+
+  private static final class PendingHead {
+    final long nonce;
+    final @Nullable String previousEtag;
+    final long minTime;
+    boolean hasSurvivedPoll;
+    boolean isReading;
+
+    PendingHead(long nonce, @Nullable String previousEtag, long minTime) {
+      this.nonce = nonce;
+      this.previousEtag = previousEtag;
+      this.minTime = minTime;
+    }
+  }
+
+  PendingHeads(StoreClient store) {
+    this.store = store;
+  }
+
+  void addHead(Head head, @Nullable String previousEtag, long minTime) {
+    headsByKey
+        .computeIfAbsent(head.getKey(), unused -> new ArrayList<>(1))
+        .add(new PendingHead(head.getNonce(), previousEtag, minTime));
+  }
+
+  /** Returns whether {@code head} was pending. */
+  boolean removeHead(Head head) {
+    return removeHead(head.getKey(), head.getNonce());
+  }
+
+  private boolean removeHead(String key, long nonce) {
+    List<PendingHead> heads = headsByKey.get(key);
+    boolean wasPending = heads != null && heads.removeIf(head -> head.nonce == nonce);
+    headsByKey.remove(key, List.of());
+    return wasPending;
+  }
+
+  /** Returns {@link Long#MAX_VALUE} without a pending head. */
+  long getMinTime() {
+    return headsByKey.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(head -> head.minTime)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Removes the puts that another put has preceded. Most start their round before a read. */
+  void pollHeads() {
+    headsByKey.forEach(
+        (key, heads) -> {
+          for (PendingHead head : heads) {
+            if (head.hasSurvivedPoll && !head.isReading) {
+              readHead(key, head);
+            }
+            head.hasSurvivedPoll = true;
+          }
+        });
+  }
+
+  private void readHead(String key, PendingHead pending) {
+    pending.isReading = true;
+    String name = ObjectNames.getHeadName(key);
+    store.get(
+        new GetRequest(name, 0, 0, pending.previousEtag),
+        result -> {
+          pending.isReading = false;
+          if (result instanceof Absent
+              || (result instanceof Found found && !hasNonce(name, found, pending.nonce))) {
+            removeHead(key, pending.nonce);
+          }
+        });
+  }
+
+  private static boolean hasNonce(String name, Found stored, long nonce) {
+    try {
+      return ObjectFormat.HEAD.decode(name, stored.body(), Head.parser()).getNonce() == nonce;
+    } catch (CorruptObjectException reportedByTheTakeover) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.orgledger.internal.history;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.ChangeBlock;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.proto.RecordBatch;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Archives the change records that only a sealed root has, and then marks its log as complete. That
+ * precedes every trim and retirement (safety rule 50). Several may work on one log.
+ */
+public final class SealedLogArchiver {
+  private final Scheduler scheduler;
+  private final StoreClient store;
+  private final HistorySettings settings;
+  private final MemoryBudget.Account memory;
+  private final Consumer<String> onCorrupt;
+
+  /** The callbacks of each running log. */
+  private final Map<Long, List<Runnable>> callbacksByLogId = new HashMap<>();
+
+  /** The completed logs that have not been retired. */
+  private final Set<Long> archivedLogIds = new HashSet<>();
+
+  /** {@code scheduler} must end with {@code store}. */
+  public SealedLogArchiver(
+      Scheduler scheduler,
+      StoreClient store,
+      HistorySettings settings,
+      MemoryBudget.Account memory,
+      Consumer<String> onCorrupt) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.settings = settings;
+    this.memory = memory;
+    this.onCorrupt = onCorrupt;
+  }
+
+  /**
+   * Runs {@code onArchived} once the log of the untrimmed {@code root} is complete in the archive.
+   *
+   * @param isSaved tells the records of saved writes from those that waited for a run
+   */
+  public void archiveLog(
+      Root root, String etag, Predicate<ChangeRecord> isSaved, Runnable onArchived) {
+    long logId = root.getLogId();
+    if (!settings.isActiveAt(store.getFeatureLevel()) || archivedLogIds.contains(logId)) {
+      onArchived.run();
+      return;
+    }
+    List<Runnable> callbacks = callbacksByLogId.computeIfAbsent(logId, unused -> new ArrayList<>());
+    callbacks.add(onArchived);
+    if (callbacks.size() == 1) {
+      new Archival(root, etag, isSaved).readBatches(0);
+    }
+  }
+
+  public void onLogRetired(long logId) {
+    archivedLogIds.remove(logId);
+  }
+
+  private final class Archival {
+    private final Root root;
+    private final String rootName;
+    private final String etag;
+    private final Predicate<ChangeRecord> isSaved;
+    private final List<WireBuffer> inputs = new ArrayList<>();
+    private final MemoryBudget.Reservation reservation = memory.createReservation();
+    private long endTime;
+
+    Archival(Root root, String etag, Predicate<ChangeRecord> isSaved) {
+      this.root = root;
+      this.etag = etag;
+      this.isSaved = isSaved;
+      rootName = ObjectNames.getRootName(root.getLogId());
+      endTime = root.getArchivedTime();
+    }
+
+    void readBatches(int firstIndex) {
+      int index = firstIndex;
+      try {
+        for (long sliceBytes = 0;
+            index < root.getBatchesCount() && sliceBytes < ArchiveTask.SLICE_BYTES;
+            index++) {
+          sliceBytes += root.getBatches(index).size();
+          for (ChangeBlock block : RecordBatch.parseFrom(root.getBatches(index)).getChangesList()) {
+            addSavedRecords(ChangeBlocks.decompressBlock(rootName, block));
+            sliceBytes += block.getLength();
+          }
+        }
+      } catch (CorruptObjectException | InvalidProtocolBufferException e) {
+        reservation.release();
+        onCorrupt.accept("object " + rootName + ": " + e.getMessage());
+        return;
+      }
+      if (index < root.getBatchesCount()) {
+        int nextIndex = index;
+        scheduler.execute(() -> readBatches(nextIndex));
+        return;
+      }
+      Interval header =
+          Interval.newBuilder()
+              .setLogId(root.getLogId())
+              .setKind(Interval.Kind.KIND_SEALED)
+              .setStartTime(root.getArchivedTime())
+              .setEndTime(endTime)
+              .build();
+      IntervalBuilder.buildObject(
+          scheduler, inputs, settings.blockBytes(), header, this::putObject);
+    }
+
+    private void addSavedRecords(byte[] records) throws CorruptObjectException {
+      var saved = new WireBuffer(records.length);
+      for (int offset = 0;
+          offset < records.length;
+          offset += PackedChanges.getLength(records, offset)) {
+        if (isSaved.test(PackedChanges.decodeRecord(records, offset))) {
+          saved.writeBytes(records, offset, PackedChanges.getLength(records, offset));
+          endTime = Math.max(endTime, PackedChanges.getTime(records, offset));
+        }
+      }
+      inputs.add(saved);
+      // The holder's limit bounds the size, and the retirement must not wait for memory.
+      reservation.resize(reservation.getByteCount() + 2L * records.length);
+    }
+
+    private void putObject(Interval interval, ByteString body) {
+      if (body.isEmpty()) {
+        putEndMarker(interval);
+        return;
+      }
+      new Uploader(store, this::confirmRootUnchanged)
+          .uploadObject(
+              HistoryNames.getIntervalName(interval),
+              body,
+              () -> false,
+              isStored -> {
+                if (isStored) {
+                  putEndMarker(interval);
+                } else {
+                  // Whoever has trimmed or retired the log has archived it.
+                  finish();
+                }
+              });
+    }
+
+    /** Safety rule 20: every listing after a change of the root then has the placeholder. */
+    private void confirmRootUnchanged(Consumer<Boolean> onConfirmed) {
+      store.get(
+          GetRequest.ofRange(rootName, 0, 1),
+          result -> onConfirmed.accept(result instanceof Found found && found.etag().equals(etag)));
+    }
+
+    private void putEndMarker(Interval interval) {
+      Interval marker = interval.toBuilder().setKind(Interval.Kind.KIND_END).build();
+      store.put(HistoryNames.getIntervalName(marker), ByteString.EMPTY, this::finish);
+    }
+
+    private void finish() {
+      reservation.release();
+      archivedLogIds.add(root.getLogId());
+      requireNonNull(callbacksByLogId.remove(root.getLogId())).forEach(Runnable::run);
+    }
+  }
+}

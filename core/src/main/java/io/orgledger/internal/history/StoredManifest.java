@@ -1,0 +1,133 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.proto.ChangeCatalog;
+import io.orgledger.internal.proto.ChangeFile;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.HistoryManifest;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.NotModified;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's manifest with its ETag.
+ *
+ * @param etag null if the partition has no manifest, and so is empty
+ */
+record StoredManifest(int partition, HistoryManifest manifest, @Nullable String etag) {
+  static StoredManifest ofAbsent(int partition) {
+    return new StoredManifest(partition, HistoryManifest.getDefaultInstance(), null);
+  }
+
+  /** Passes on the current version of this manifest. */
+  void reload(ArchiveTask task, ArchiveTask.Callback<StoredManifest> callback) {
+    String name = HistoryNames.getManifestName(partition);
+    task.store.get(
+        new GetRequest(name, 0, 0, etag),
+        result -> task.invoke(current -> callback.accept(decodeResult(name, current)), result));
+  }
+
+  private StoredManifest decodeResult(String name, GetResult result) throws CorruptObjectException {
+    if (result instanceof Found found) {
+      return new StoredManifest(
+          partition,
+          ObjectFormat.HISTORY_MANIFEST.decode(name, found.body(), HistoryManifest.parser()),
+          found.etag());
+    }
+    return result instanceof NotModified ? this : ofAbsent(partition);
+  }
+
+  static List<StoredManifest> listAbsent() {
+    return IntStream.range(0, HistoryNames.PARTITION_COUNT)
+        .mapToObj(StoredManifest::ofAbsent)
+        .toList();
+  }
+
+  static void reloadAll(
+      ArchiveTask task,
+      List<StoredManifest> manifests,
+      ArchiveTask.Callback<List<StoredManifest>> callback) {
+    task.<StoredManifest, StoredManifest>mapAll(
+        manifests, (stored, onRead) -> stored.reload(task, onRead::accept), callback);
+  }
+
+  String getObjectName(String relativeName) {
+    return HistoryNames.getPartitionPrefix(partition) + relativeName;
+  }
+
+  /** Passes on the files of {@code run}. */
+  void readFiles(ArchiveTask task, ChangeRun run, ArchiveTask.Callback<List<ChangeFile>> callback) {
+    if (run.getCatalogName().isEmpty()) {
+      task.invoke(callback, run.getFilesList());
+      return;
+    }
+    String name = getObjectName(run.getCatalogName());
+    task.readContent(
+        GetRequest.of(name),
+        body ->
+            callback.accept(
+                ObjectFormat.CHANGE_CATALOG
+                    .decode(name, body, ChangeCatalog.parser())
+                    .getFilesList()));
+  }
+
+  /**
+   * Deletes what this version has dropped, and what its competitors have uploaded. That precedes
+   * the next version, so an erasure needs only the sweep of the latest one (safety rule 51).
+   */
+  void sweepGarbage(ArchiveTask task, Runnable onSwept) {
+    if (etag == null) {
+      onSwept.run();
+      return;
+    }
+    task.store.listAll(
+        getObjectName(HistoryNames.getGenerationPrefix(manifest.getSequence())),
+        names -> {
+          Set<String> garbage = new LinkedHashSet<>(names);
+          manifest.getAddedNamesList().forEach(name -> garbage.remove(getObjectName(name)));
+          manifest.getDroppedNamesList().forEach(name -> garbage.add(getObjectName(name)));
+          task.store.deleteAll(List.copyOf(garbage), () -> sweepExpiredRecords(task, onSwept));
+        });
+  }
+
+  private void sweepExpiredRecords(ArchiveTask task, Runnable onSwept) {
+    if (manifest.getHasExpiredRuns()) {
+      deleteLargeRecords(
+          task,
+          HistoryNames.getLargeRecordPrefix(partition),
+          record -> record.getTime() <= manifest.getStartTime(),
+          onSwept);
+    } else {
+      onSwept.run();
+    }
+  }
+
+  /** Deletes the large records under {@code prefix} whose round, version and time match. */
+  static void deleteLargeRecords(
+      ArchiveTask task, String prefix, Predicate<ChangeRecord> filter, Runnable onDeleted) {
+    Predicate<String> isGarbage =
+        name -> {
+          ChangeRecord record = HistoryNames.parseLargeRecordName(name);
+          return record != null && filter.test(record);
+        };
+    task.store.listAll(
+        prefix,
+        names -> task.store.deleteAll(names.stream().filter(isGarbage).toList(), onDeleted));
+  }
+
+  String describeRetention() {
+    return "the retention has deleted the records up to "
+        + Instant.EPOCH.plus(manifest.getStartTime(), ChronoUnit.MICROS);
+  }
+}
