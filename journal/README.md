@@ -25,6 +25,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [writer-choice](decisions/commit/writer-choice.md) | Stream writers announce their load, and surplus streams merge | Current |
 | [stream-by-default](decisions/commit/stream-by-default.md) | The stream is always on; erasures, refused objects and denied requests under it | Current |
 | [stream-congestion](decisions/commit/stream-congestion.md) | Segments, fallback roots and spills back off on a saturated link or a throttling store | Current |
+| [zonal-quorum](decisions/commit/zonal-quorum.md) | A slot is saved in two of three zonal buckets; what a bucket with old data can and cannot do | Current |
 
 ## HTTP
 

@@ -294,7 +294,14 @@ public final class StoreLocation {
      * Returns the location, or throws if it has no bucket or its settings contradict each other.
      */
     public StoreLocation build() {
-      return new StoreLocation(this, pairEndpoints(buckets, endpoints), buildZonalBuckets());
+      List<Shard> shards = pairEndpoints(buckets, endpoints);
+      List<Shard> zonal = buildZonalBuckets();
+      for (Shard bucket : zonal) {
+        if (shards.contains(bucket)) {
+          throw new IllegalArgumentException("zonal bucket " + bucket + " is also the store");
+        }
+      }
+      return new StoreLocation(this, shards, zonal);
     }
 
     private List<Shard> buildZonalBuckets() {

@@ -15,8 +15,10 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -57,6 +59,7 @@ public final class Bucket {
       FeatureLevel initialLevel) {
     this.location = location;
     location.getShards().forEach(Bucket::checkRegional);
+    checkDistinctZones(location.getZonalBuckets());
     signer = new S3Signer(loop.getStoreContext(), location);
     List<HttpObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
@@ -206,6 +209,17 @@ public final class Bucket {
               + " is a directory bucket, which loses its objects with its zone and has unsorted"
               + " listings: use a general purpose bucket as the store, and three directory buckets"
               + " as --zonal-store");
+    }
+  }
+
+  private static void checkDistinctZones(List<StoreLocation.Shard> zonalBuckets) {
+    Set<String> zoneIds = new HashSet<>();
+    for (StoreLocation.Shard bucket : zonalBuckets) {
+      String zoneId = S3Dialects.findZoneId(bucket);
+      if (zoneId != null && !zoneIds.add(zoneId)) {
+        throw Futures.newFailure(
+            "two zonal buckets are in zone " + zoneId + ", whose loss would lose saved writes");
+      }
     }
   }
 

@@ -223,6 +223,7 @@ final class QuorumRequests {
 
   private void scheduleInspection(StoreClient client) {
     if (inspector == null || !inspector.isActive()) {
+      runningRequests.removeIf(request -> !request.isRunning());
       boolean[] hasEnded = {false};
       StoreClient started =
           client.createClient(
@@ -256,6 +257,7 @@ final class QuorumRequests {
     Request<?> oldest =
         runningRequests.stream().filter(Request::isRunning).findFirst().orElse(null);
     if (oldest == null) {
+      inspector = null;
       return;
     }
     runningRequests.forEach(request -> request.inspectionCount++);
@@ -289,6 +291,7 @@ final class QuorumRequests {
 
   private void failRequests(@Nullable String damage) {
     failure = new Failure(damage);
+    inspector = null;
     List.copyOf(runningRequests).forEach(request -> request.finish(/* hasResult= */ false));
   }
 

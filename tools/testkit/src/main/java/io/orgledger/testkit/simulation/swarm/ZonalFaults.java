@@ -4,7 +4,10 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.ZonalSets;
 import io.orgledger.testkit.simulation.Sampler;
+import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.SimulatedZones;
@@ -96,9 +99,29 @@ final class ZonalFaults {
     }
   }
 
+  /** Undoes the faults. In some runs one bucket then fails for good, and is declared destroyed. */
   void stop() {
     stopped = true;
     buckets.forEach(SimulatedStore::heal);
+    if (usesZonalBuckets(world.getSeed()) && sampler.sampleBoolean(0.25)) {
+      destroyBucket();
+    }
+  }
+
+  private void destroyBucket() {
+    int index = buckets.indexOf(lossyBucket);
+    world.traceEvent(() -> "zonal bucket " + index + " is destroyed");
+    lossyBucket.addRule(request -> true, sampleOutage(), Duration.ZERO);
+    cluster.getErasures().removeZonalBucket(lossyBucket);
+    SimulatedProcess operator = world.startProcess("operator");
+    var store = new StoreClient(operator.getStore(), operator, () -> true);
+    for (ZonalSet set : List.of(SimulatedZones.FIRST_SET, SimulatedZones.REPLACEMENT_SET)) {
+      if (set.getBuckets(index).equals(SimulatedZones.FIRST_SET.getBuckets(index))) {
+        store.scheduleTask(
+            sampler.sampleMillis(100, 20_000).toNanos(),
+            () -> ZonalSets.declareDestroyed(store, set, index, stored -> {}));
+      }
+    }
   }
 
   private void scheduleFault() {
@@ -163,9 +186,13 @@ final class ZonalFaults {
     return sampler.sampleElement(List.copyOf(EnumSet.range(StoreFault.FAIL, StoreFault.DELAY)));
   }
 
+  private StoreFault sampleOutage() {
+    return sampler.sampleElement(
+        List.of(StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.FORBID));
+  }
+
   private void disconnectBucket(SimulatedStore bucket) {
-    StoreFault fault =
-        sampler.sampleElement(List.of(StoreFault.TIME_OUT, StoreFault.THROTTLE, StoreFault.FORBID));
+    StoreFault fault = sampleOutage();
     breakBucket(bucket, () -> bucket.addRule(request -> true, fault, Duration.ZERO));
   }
 
