@@ -12,7 +12,7 @@ class SlotClockTest {
   void ignoresCostButNotMessagesDuringPlannedMoves(
       int holderCount, boolean hasPlannedMoves, long expectedMillis) {
     SlotClock clock = new SlotClock(MILLISECONDS.toNanos(20), 0);
-    var load = new GroupLoad(200 * holderCount, GroupLoad.FULL_MESSAGE_WEIGHT * holderCount);
+    var load = new GroupLoad(200L * holderCount, GroupLoad.FULL_MESSAGE_WEIGHT * holderCount);
 
     clock.adaptInterval(load, hasPlannedMoves, 0);
 

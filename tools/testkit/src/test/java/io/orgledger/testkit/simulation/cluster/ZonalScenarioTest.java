@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,11 +67,6 @@ class ZonalScenarioTest {
 
   private static final String KEY_OF_B = Scenario.findKeys("b", "a", "c").findFirst().orElseThrow();
   private static final String READER = SimulatedCluster.READER_ADDRESS;
-  private static final Predicate<StoreRequest> IS_SEGMENT_PUT =
-      request ->
-          request.clientAddress().equals("c")
-              && request.method() == StoreRequest.Method.PUT
-              && ObjectNames.isSlotName(request.name());
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
   private final SimulatedCluster cluster = scenario.cluster;
@@ -219,7 +213,7 @@ class ZonalScenarioTest {
   void readsWriteWhoseCopyIsRolledBackWhileThirdPutIsInFlight() {
     startAttachedGroup();
     Map<String, Found> recentData = new TreeMap<>(first.getObjects());
-    third.addRule(IS_SEGMENT_PUT, StoreFault.NONE, Duration.ofMillis(450));
+    third.addRule(ZonalScenarioTest::isSegmentPut, StoreFault.NONE, Duration.ofMillis(450));
     scenario.saveWrites(holder, 1);
 
     first.restoreObjects(recentData);
@@ -234,7 +228,7 @@ class ZonalScenarioTest {
     third.disconnectClient(READER);
     cluster.sendSeal(holder.getLogId());
     scenario.waitForLogState(holder.getLogId(), LogState.LOG_STATE_SEALED);
-    second.addRule(IS_SEGMENT_PUT, StoreFault.TIME_OUT, Duration.ZERO);
+    second.addRule(ZonalScenarioTest::isSegmentPut, StoreFault.TIME_OUT, Duration.ZERO);
 
     first.restoreObjects(Map.of());
     world.runFor(Duration.ofMillis(renewsMarker ? 700 : 0));
@@ -342,7 +336,7 @@ class ZonalScenarioTest {
   @ValueSource(booleans = {false, true})
   void completesErasureOnlyOnceBucketReturns(boolean writerCrashes) {
     startGroupWithOneZonalReplica(StreamSettings.forZone(ZONE));
-    HeldRequest delayedPut = third.holdNext(IS_SEGMENT_PUT);
+    HeldRequest delayedPut = third.holdNext(ZonalScenarioTest::isSegmentPut);
     scenario.saveWrites(holder, 3);
     Runnable reconnect = disconnectBucket(third);
     long version = startPendingErasure(writerCrashes);
@@ -529,11 +523,17 @@ class ZonalScenarioTest {
   }
 
   private static void dropSegments(SimulatedStore bucket) {
-    bucket.addRule(IS_SEGMENT_PUT, StoreFault.TIME_OUT, Duration.ZERO);
+    bucket.addRule(ZonalScenarioTest::isSegmentPut, StoreFault.TIME_OUT, Duration.ZERO);
   }
 
   private static List<String> listSlots(SimulatedStore bucket) {
     return bucket.getObjects().keySet().stream().filter(ObjectNames::isSlotName).toList();
+  }
+
+  private static boolean isSegmentPut(StoreRequest request) {
+    return request.clientAddress().equals("c")
+        && request.method() == StoreRequest.Method.PUT
+        && ObjectNames.isSlotName(request.name());
   }
 
   private static boolean isMarker(String name) {
