@@ -48,6 +48,8 @@ or three answers for each seal, which makes keys unavailable for as long as thei
 
 - **A bucket that joined a running stream.** Roots named no marker for it until their next commit, so the loss of another bucket in those 2 s left one answer that counted, and the log could never be sealed. Seed 162 found that. A stream now keeps the buckets that it began with.
   With two, every saved segment is in both, so either one suffices for a fence.
+- **Markers that were deleted with their pin.** A pin ends once a root that is read after the close lacks the attachment. The root that attaches may still be in flight then. That is harmless for slots, since the log has sent no batch, but that root named deleted markers and could never be sealed.
+  Seed 411 found it after about 7,000 other seeds had passed. The markers of a grant that gets no append now stay for good.
 - **A scan that skipped a slot.** `SlotScan` took a segment as proof that the slots a window earlier were occupied, and assumed that the listing had shown them. A listing is no snapshot, and a union of three is even less one. The scan now lists again if it has skipped a slot.
   A regional stream had the same gap, but only with a listing of several pages.
 - **Two searches of the model** ran out of 6 GB: data loss with two slots, a window of 2 and a root commit; and a reader with two markers and two root commits. Each is split into searches that finish.

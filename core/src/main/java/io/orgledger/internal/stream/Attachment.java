@@ -65,6 +65,9 @@ final class Attachment {
   /** For each zonal bucket, the lowest marker that a stored root of the log may name. */
   private List<Long> pinnedMarkers;
 
+  /** Whether an append has shown that a root with this attachment is saved. */
+  private boolean hasAppend;
+
   /** The last batch of the latest saved root that the holder has reported. */
   private long rootLastBatch;
 
@@ -127,6 +130,7 @@ final class Attachment {
   boolean tryAppend(StreamAppend append) {
     checkInvariant(
         isOpen(), "rule 16: attachment %d accepts an append in state %s", id.getNumber(), state);
+    hasAppend = true;
     rootLastBatch = Math.max(rootLastBatch, append.getRootLastBatch());
     pinnedSlot = Math.max(pinnedSlot, append.getRootStartSlot());
     pinnedMarkers = StreamFormat.mergeMarkers(pinnedMarkers, append.getRootMarkerNumbersList());
@@ -211,6 +215,11 @@ final class Attachment {
   /** Returns {@link Long#MAX_VALUE} in a regional stream. */
   long getPinnedMarker(int bucketIndex) {
     return pinnedMarkers.isEmpty() ? Long.MAX_VALUE : pinnedMarkers.get(bucketIndex);
+  }
+
+  /** Returns the markers of the grant while the root that attaches may still be in flight. */
+  List<Long> getUnconfirmedMarkers() {
+    return hasAppend ? List.of() : pinnedMarkers;
   }
 
   long getLastSavedBatch() {

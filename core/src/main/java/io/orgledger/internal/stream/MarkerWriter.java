@@ -37,7 +37,7 @@ final class MarkerWriter {
   private final StoreClient client;
   private final Runnable onDataLoss;
 
-  /** The markers that may exist. */
+  /** The markers that may exist, and are to be deleted. */
   private final TreeSet<Long> storedNumbers = new TreeSet<>();
 
   private @Nullable Chain chain;
@@ -182,6 +182,10 @@ final class MarkerWriter {
       chain = null;
       onDataLoss.run();
     }
+  }
+
+  void retainMarker(long number) {
+    storedNumbers.remove(number);
   }
 
   /** Deletes the markers below both {@code pinnedNumber} and the newest one. */

@@ -90,6 +90,13 @@ final class QuorumSink implements SegmentSink {
   }
 
   @Override
+  public void retainMarkers(List<Long> numbers) {
+    for (int index = 0; index < numbers.size(); index++) {
+      targets.get(index).bucket.getMarkers().retainMarker(numbers.get(index));
+    }
+  }
+
+  @Override
   public String putReservation(long block, Runnable onStored) {
     String name = ZonalNames.getReservationName(logId, streamNumber, block);
     reservationSender.accept(name, onStored);

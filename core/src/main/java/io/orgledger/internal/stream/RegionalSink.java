@@ -34,6 +34,9 @@ final class RegionalSink implements SegmentSink {
   }
 
   @Override
+  public void retainMarkers(List<Long> numbers) {}
+
+  @Override
   public String putReservation(long block, Runnable onStored) {
     String name = ObjectNames.getReservationName(logId, streamNumber, block);
     slots.putReservation(name, onStored);

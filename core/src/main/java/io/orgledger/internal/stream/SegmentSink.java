@@ -13,6 +13,9 @@ interface SegmentSink {
   /** Returns the markers that a root must name from now on (rule 28). */
   List<Long> getMarkerNumbers();
 
+  /** Never deletes these markers, one for each bucket, since a root may name them at any time. */
+  void retainMarkers(List<Long> numbers);
+
   /** Stores the reservation of {@code block} (rule 21), and returns its name. */
   String putReservation(long block, Runnable onStored);
 

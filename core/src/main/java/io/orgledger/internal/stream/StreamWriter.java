@@ -452,6 +452,7 @@ final class StreamWriter {
           if (root != null && !root.getAttachment().equals(attachment.id)) {
             attachments.remove(attachment.id.getNumber());
             attachment.unpin(root);
+            sink.retainMarkers(attachment.getUnconfirmedMarkers());
           } else {
             attachment.keepPin();
           }

@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectKind;
@@ -237,6 +238,40 @@ class ZonalScenarioTest {
 
     assertThat(writer.getMetric("zonal_data_losses_total")).isEqualTo(1);
     assertThat(scenario.waitForResponse(write)).matches(Call::isAcknowledged);
+  }
+
+  @Test
+  void sealsRootThatLandsAfterItsAttachmentIsUnpinned() {
+    startGroup(StreamSettings.forZone(ZONE));
+    String rootName = ObjectNames.getRootName(holder.getLogId());
+    HeldRequest attachRoot =
+        scenario.store.holdNext(request -> request.isPut(rootName) && hasAttachment(request));
+    while (!attachRoot.isCaptured()) {
+      scenario.submitWrite(holder);
+      world.runFor(Duration.ofMillis(20));
+    }
+    Runnable allowSeal =
+        scenario.store.addRule(request -> request.isPut(rootName), StoreFault.FAIL, Duration.ZERO);
+    holder.getProcess().crash();
+    long endNanos = world.getNanos() + SECONDS.toNanos(12);
+    while (world.getNanos() < endNanos) {
+      scenario.saveWrite(successor, scenario.createWrite(KEY_OF_B));
+    }
+
+    attachRoot.release();
+
+    assertStoreReadIsCurrent();
+    writer.getProcess().crash();
+    allowSeal.run();
+    scenario.saveWrites(successor, 1);
+  }
+
+  private boolean hasAttachment(StoreRequest rootPut) {
+    try {
+      return ObjectFormat.decodeRoot(holder.getLogId(), rootPut.body()).hasAttachment();
+    } catch (CorruptObjectException e) {
+      throw new AssertionError(e);
+    }
   }
 
   @Test
