@@ -145,6 +145,22 @@ class IdleKeyScenarioTest {
     waitForJob();
   }
 
+  /** Some of these writes arrive after the request of the release, and before its commit. */
+  @Test
+  void firesJobThatIsSetDuringRelease() {
+    for (int delayMillis = 0; delayMillis <= 150; delayMillis += 5) {
+      Scenario run = new Scenario(ClusterSettings.DEFAULT.withIdleTimeout(Duration.ofMillis(200)));
+      SimulatedReplica replica = run.startReplica("a");
+      run.saveWrites(replica, 1);
+      run.waitUntil(() -> !run.audit.getDueEntries().isEmpty());
+      run.world.runFor(Duration.ofMillis(delayMillis));
+
+      run.saveWrite(replica, run.cluster.createWrite(KEY, Kind.SET_TIMER, 0, 2_000, true));
+
+      run.waitUntil(() -> run.audit.getSavedDueMillis(KEY) == 0);
+    }
+  }
+
   /** Such a write needs a commit, since only a log's listing would get the key another holder. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
