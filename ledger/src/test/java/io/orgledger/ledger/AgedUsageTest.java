@@ -57,6 +57,8 @@ class AgedUsageTest {
   void logsAFewHundredBytesPerMeterForAMonth(boolean isFormat1) {
     int meterCount = 20;
     importMeters(meterCount, 30, isFormat1);
+    // Otherwise the takeover's head put saves the invoice, and the log has nothing.
+    replica.getHolder(ORG).join().requireValue();
 
     submitInvoice(meterCount, 30 * EVENTS_PER_DAY);
 
