@@ -55,8 +55,11 @@ public final class DueIndex {
    */
   public static String formatEntryName(DueEntry entry) {
     return formatNumber(entry.getWakeMillis())
-        + formatNumber(entry.getRound())
-        + formatNumber(entry.getDelayStartMillis())
+        + " "
+        + Long.toHexString(entry.getRound())
+        + " "
+        + Long.toHexString(entry.getDelayStartMillis())
+        + " "
         + entry.getKey();
   }
 
@@ -66,17 +69,14 @@ public final class DueIndex {
   }
 
   /** The inverse of {@link #formatEntryName} and {@link #formatDelayName}. */
-  public static DueEntry parseEntryName(String storedName) {
-    String name =
-        storedName.startsWith(DELAY_PREFIX)
-            ? storedName.substring(DELAY_PREFIX.length() + NUMBER_DIGITS)
-            : storedName;
+  public static DueEntry parseEntryName(String name) {
+    int startIndex = name.startsWith(DELAY_PREFIX) ? DELAY_PREFIX.length() + NUMBER_DIGITS : 0;
+    String[] fields = name.substring(startIndex).split(" ", 4);
     return DueEntry.newBuilder()
-        .setWakeMillis(HexFormat.fromHexDigitsToLong(name, 0, NUMBER_DIGITS))
-        .setRound(HexFormat.fromHexDigitsToLong(name, NUMBER_DIGITS, 2 * NUMBER_DIGITS))
-        .setDelayStartMillis(
-            HexFormat.fromHexDigitsToLong(name, 2 * NUMBER_DIGITS, 3 * NUMBER_DIGITS))
-        .setKey(name.substring(3 * NUMBER_DIGITS))
+        .setWakeMillis(HexFormat.fromHexDigitsToLong(fields[0]))
+        .setRound(HexFormat.fromHexDigitsToLong(fields[1]))
+        .setDelayStartMillis(HexFormat.fromHexDigitsToLong(fields[2]))
+        .setKey(fields[3])
         .build();
   }
 

@@ -75,6 +75,14 @@ final class Checkpointer {
   /** Lets the ordinary checkpoints of a key that is written daily drop its expired ids. */
   private static final long ID_EXPIRY_SLACK_MILLIS = Duration.ofHours(25).toMillis();
 
+  /**
+   * A partition of the due index is checkpointed once its logged writes are this part of it. Even
+   * if they change every leaf, that costs one put for about 40 entries.
+   */
+  private static final int INDEX_LOG_DIVISOR = 16;
+
+  private static final long MIN_INDEX_LOG_BYTES = 16 << 10;
+
   private final Scheduler scheduler;
   private final ClusterClock clock;
   private final LogWriter log;
@@ -179,9 +187,17 @@ final class Checkpointer {
       long period = settings.checkpointPeriodNanos();
       held.checkpointDueNanos = nowNanos + period / 2 + scheduler.getRandom().nextLong(period);
     }
-    if (!held.isCheckpointing() && backlog.isDue(held)) {
+    if (!held.isCheckpointing() && (backlog.isDue(held) || hasDueIndexBuffer(held))) {
       startUrgentCheckpoint(held);
     }
+  }
+
+  /** The heap of the due index must not follow the number of idle keys. */
+  private static boolean hasDueIndexBuffer(HeldKey held) {
+    KeyState state = held.isIndexKey ? held.getListing().getState() : null;
+    return state != null
+        && held.logBytes
+            >= Math.max(MIN_INDEX_LOG_BYTES, state.getStateBytes() / INDEX_LOG_DIVISOR);
   }
 
   /** Schedules the checkpoint that drops the next expired ids, should the key get no write. */

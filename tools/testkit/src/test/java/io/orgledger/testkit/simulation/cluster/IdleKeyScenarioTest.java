@@ -283,6 +283,24 @@ class IdleKeyScenarioTest {
     assertThat(IntStream.range(71, 100)).allMatch(index -> replica.holdsKey("org-" + index));
   }
 
+  @Test
+  void movesEntriesOfGrowingPartitionToPages() {
+    SimulatedReplica replica = scenario.startReplica("a");
+    String indexKey = DueIndex.getIndexKey(KEY);
+    List<String> keys =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "org-" + index)
+            .filter(key -> DueIndex.getIndexKey(key).equals(indexKey))
+            .limit(800)
+            .toList();
+    keys.forEach(key -> cluster.submitWrite(replica, scenario.createWrite(key), TIMEOUT));
+
+    scenario.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(scenario.audit.getDueEntries()).hasSameSizeAs(keys);
+    assertThat(scenario.audit.getHead(indexKey).getSnapshot().hasRoot()).isTrue();
+  }
+
   private ClientWrite createTimer(String key, Duration delay) {
     return cluster.createWrite(
         key, Kind.SET_TIMER, 0, (int) delay.toMillis(), /* timestamped= */ true);
