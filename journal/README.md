@@ -115,7 +115,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
-| [change-history](decisions/state/change-history.md) | Change records, their archive in three tiers, and consistent cuts | Cuts of exports are built; the rest is a design |
+| [change-history](decisions/state/change-history.md) | Change records, their archive in 16 partitions, and consistent cuts | Records, the archive and cuts of exports are built; past reads, restores and the standby are a design |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
 | [complete-id-records](decisions/state/complete-id-records.md) | Id records have their round and a submission tag | Current |
 | [id-collisions](decisions/state/id-collisions.md) | Reused request ids are found by checkpoints | Current |

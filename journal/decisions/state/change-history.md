@@ -1,6 +1,6 @@
 # Change history and consistent cuts
 
-Status: a design with a model (`model/cut.pml`) and a prototype of the encoding. [Build order](#build-order) says what exists.
+Status: records, the archive, retention and erasure are built ([docs/history.md](../../../docs/history.md)). [Build order](#build-order) says what remains.
 
 ## Problem
 
@@ -12,7 +12,7 @@ storage, 5 ms of p99 and 20% of the batch throughput. A standby may lose 10 s of
 
 ## The record
 
-Each write emits one change record in `KeyState.applyWrite`. The record is saved by the commit of its write, so it has that commit's fencing, and (key, version) identifies it.
+Each write emits one change record, which `KeyState.captureChange` prepares. The record is saved by the commit of its write, so it has that commit's fencing, and (key, version) identifies it.
 
 | Part | Needed by |
 | --- | --- |
@@ -23,7 +23,7 @@ Each write emits one change record in `KeyState.applyWrite`. The record is saved
 | The old value of each written entry | Past reads and restores, which undo records from the present state and so need no base snapshot |
 
 A replay of commands would make records smaller, but needs every past version of the application's code. A blind `put` does not read the old value, and must not start to.
-Its record omits that value, and the checkpoint that rewrites the leaf adds it as a record of its own. An erasure is a record without old values, and ends the key's history.
+Its record has that value if the leaf is cached, and marks it unknown otherwise. I dropped the plan to let a checkpoint add it later: that record would have no version and no time. An erasure is a record without old values, and ends the key's history.
 Timers and outbox entries are entries, so they need nothing more.
 
 ## The archive
@@ -47,7 +47,7 @@ Each zstd block was decompressed and compared. The prototype has no request hash
 Decompression of large blocks takes 0.12 to 0.38 µs. Of the 55 bytes, the entries take 14 and the properties 9; the random id alone has 15 that no codec removes. The JDK's Deflate takes three times the CPU
 of zstd, for 17% more bytes, so the archive is worth a dependency on zstd.
 
-### Costs
+### Costs of the first design
 
 These are computed, at the reference scale of 400 replicas, 2 million keys and 150,000 writes/s. By rule 20 an object costs two puts and a GET, $10.40 a million, so the budget allows one object for 520 writes.
 
@@ -60,7 +60,7 @@ These are computed, at the reference scale of 400 replicas, 2 million keys and 1
 | **Log, 5 s and 10 minutes; then key, 6 hours** | **0.013** | 140 objects of the key, and up to 156 recent ranges | The same | Deletes one prefix, and rewrites up to 156 objects, 460 MB |
 
 Neither kind of archive suffices alone. Archives of keys cost four times the budget and are too late for a standby. Archives of logs make an erasure rewrite tens of gigabytes, which does not fit its 2 minutes.
-Erasure by the deletion of an encryption key would allow them, but an erasure promises to delete every copy. The chosen layout has three tiers:
+Erasure by the deletion of an encryption key would allow them, but an erasure promises to delete every copy. The first design had three tiers:
 
 1. **Interval objects**, `changes/<log>/<number>`. The holder puts one every 5 s or at 8 MB, sorted by key, with an index: $0.0055. The feed and the standby read these.
 2. **Merged objects.** The holder merges 10 minutes of interval objects, and skips those of 8 MB: $0.0003.
@@ -73,15 +73,43 @@ Batches take 14 to 17 µs of CPU for each write, so 80% of their throughput leav
 At the throughput target of a million writes/s the same work leaves 75 to 80%, a miss. Neither figure includes the upload, or the 217 bytes that each write adds to its commit. At the reference scale a segment of 150 writes grows by
 33 KB, which is 5 ms in the store model and the whole latency budget. So a batch's records must be compressed before the commit, and both figures measured on real processes before history is on by default.
 
-### Rules for the archive
+### What replaced the tiers
 
-- A log keeps a change record until an interval object with it is saved. A checkpoint does not drop it, so checkpoints need no change.
-- A takeover's head carries no change records, except those of its own writes (rule 22), which the new holder's log archives. An ended round's records are archived by its holder or its log's recoverer, before the log is retired.
-- A record can be archived twice, so readers deduplicate by version. A gap in versions is an error, never a partial answer.
-- Only saved records are archived, so a fenced holder's late put has nothing wrong. Every put follows rule 20. An erasure rewrites tiers 1 and 2 in its step 3, and deletes tier 3 in its step 4.
-  A compaction that has read a key before its erasure must not put it afterwards: it puts its placeholder first, and then reads the key's erasure version.
+Working out the first design's reads and erasures showed three faults. A key's recent records are in any of 400 logs, and finding them needs a chain of pointers through heads, which idle keys do not have.
+An erasure must rewrite objects of retired logs, which nobody owns. A feed that is over 6 hours behind must list every key's prefix.
 
-None of these rules is modelled yet.
+| Option | Verdict |
+| --- | --- |
+| Objects for each key, as above | Cheapest erasure, but the three faults |
+| A tree of hash prefixes, in which each level pulls from its parent | An erasure must walk every level against concurrent pulls, and a hot key never splits |
+| **16 partitions, each a list of sorted runs in order of time, under one manifest** | Chosen. One compare-and-swap orders ingests, merges, erasures and expiry. One merge of sorted sources serves these and both reads |
+
+A cursor is a time, so it survives merges. An erasure is only a record: its ingest causes the rewrite, and the key's holder polls for the result. The price is that an erasure rewrites one file of 2 MB in each of up to
+about 220 runs, where key objects needed one deletion; files with only that key are dropped unread. That time was not measured with 35 days of data.
+
+Each partition reads a range of every interval object, so 16 partitions cost $0.0034 for each million writes at 1,900 writes an object, and 256 would cost $0.055. The name of an interval object has its section lengths, which saves
+a second GET. With 400 replicas, 16 of them do all merges.
+
+### Where a record waits for the archive
+
+| Option | Verdict |
+| --- | --- |
+| In the key's `Delta`, like its request ids | Needs no rule for runs, trims or heads. But every offer, takeover and recovery would carry 5 s of records, so handoffs and failovers pay |
+| **Beside the batch, in the log** | Chosen. Takeovers never see them. Each batch's records are compressed, and a root compresses its small batches again together |
+
+That choice needed three rules.
+
+- **Large writes.** A batch can have the record of a write that still waits for a run. The holder archives only saved batches, and a recoverer drops records above the listing's version. A record above 128 KB has its own object, so no root, segment or merge holds one.
+- **Writes in a head** (rule 22) have their records in that head until the acquire logs them. If the holder dies first, only the next takeover finds them, up to a minute later. Holding the closed time until then would stall the feed after
+  every crash, and for good behind one damaged key, so those records get new times. An acknowledged write can therefore appear later in the history than it happened. Erasures and requests with a causal time never use a head.
+  An idle key has no custodian that would cause the next takeover, so its first write needs a commit while history is on.
+- **Closed and archived are separate times.** My first version archived only up to the closed time. One head put that kept failing would then have filled the root, and stopped all writes of the replica.
+
+### Models and checks
+
+`model/closure.pml` and `model/archive.pml` have rules 45 to 52, and each of their mutants fails. Two listings of the interval objects are necessary: with one before the members, a log that retires in between is lost, and with one after them,
+a log that joins in between starts below the closed time. The simulator follows the partitions and reads keys during all faults. Its first 500 seeds found one fault: a partition ingested only one step before each round of merges, so
+a backlog delayed erasures beyond 2 minutes. Ingests now catch up first.
 
 ## Cuts
 
@@ -95,7 +123,7 @@ A key's time is part of its state, so it survives a takeover. Each interval obje
 above that of all logs. The cut at time T has each key's writes up to T, and is complete once every log has closed T. A wrong clock makes T inexact, and never the cut inconsistent.
 
 Spin finds no violation in 20,306 states, with three keys, two chained transfers, repeated attempts and arbitrary clocks. It finds one for each of five mutants: no time in the message, in the answer or in a duplicate's answer, a time
-that a takeover loses, and a cut that is read before it is closed. The model closes each key, so the closing of logs still needs its own.
+that a takeover loses, and a cut that is read before it is closed. That model closes each key, and `closure.pml` the logs.
 
 ### Outbox handlers
 
@@ -129,10 +157,10 @@ The records then also show whether a delivery happened around T, which replaces 
 
 ## Build order
 
-1. Delivery versions and the barrier: built, as rule 39. The other steps are not.
-2. Causal time in writes, responses and heads, and change records in commits. Measure p99 and batch throughput here, since they decide the default.
-3. Interval objects with closed times, their recovery and their erasure, with a model. `export --since` and the feed follow from these.
-4. Merged and key objects, and retention. Steps 3 and 4 must ship together, since only key objects bound an erasure.
+1. Delivery versions and the barrier: built, as rule 39.
+2. Causal time in writes, responses and heads, and change records in commits: built.
+3. Interval objects with closed times, and their recovery: built.
+4. Partitions with merges, retention and erasure: built. The remaining steps are not.
 5. Past reads by undoing records, then exports at a time T, then the restore of chosen keys as a new version.
 6. `replicate`, which applies interval objects up to the lowest closed time, and `promote`.
 7. `transaction.send`, with a sequence number for each sender and the causal time. It needs only step 2.

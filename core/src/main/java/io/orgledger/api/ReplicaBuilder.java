@@ -74,7 +74,7 @@ public final class ReplicaBuilder {
 
   private String zone = "";
   private LogSettings logSettings = LogSettings.DEFAULT;
-  private HistorySettings historySettings = HistorySettings.DISABLED;
+  private HistorySettings historySettings = HistorySettings.DEFAULT;
   private OwnershipSettings ownershipSettings =
       OwnershipSettings.forHeap(Runtime.getRuntime().maxMemory());
   private long pageCacheBytes = Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR;

@@ -1,7 +1,6 @@
 package io.orgledger.internal.history;
 
 import static java.util.concurrent.TimeUnit.DAYS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.state.CapturedChange;
@@ -45,11 +44,6 @@ public record HistorySettings(
           8 << 20,
           48,
           SECONDS.toNanos(60));
-
-  /** Makes a short test reach every kind of object and step. */
-  public static final HistorySettings TINY =
-      new HistorySettings(
-          true, DAYS.toMillis(35), MILLISECONDS.toNanos(500), 4000, 1500, 300, 900, 3000, 3, 0);
 
   public static final HistorySettings DISABLED =
       new HistorySettings(false, 0, 0, 0, 0, 0, 0, 0, 0, 0);

@@ -33,7 +33,8 @@ public final class Usage {
 
   /** Adds one event to its meter. Build the write with {@link #newWrite}. */
   public static final Command<UsageEvent, Empty> RECORD =
-      newCommand("usage", 1, UsageEvent.CODEC, Codec.EMPTY, Usage::recordEvent);
+      newCommand("usage", 1, UsageEvent.CODEC, Codec.EMPTY, Usage::recordEvent)
+          .withRequestHash(UsageEvent::computeContentHash);
 
   /** Reads the totals of all meters. */
   public static final Query<Empty, UsageReport> READ =

@@ -1,5 +1,6 @@
 package io.orgledger.ledger.usage;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.orgledger.api.Codec;
 import io.orgledger.ledger.value.BinaryReader;
 import io.orgledger.ledger.value.BinaryWriter;
@@ -9,16 +10,18 @@ import java.math.BigDecimal;
 import java.time.Instant;
 
 /**
- * The content of a usage event. Its encoding is canonical, and is what the request hash covers, so
- * a retry that differs only in spelling or in the interface that sent it is a duplicate.
+ * The content of a usage event. The request hash covers its canonical encoding without the text of
+ * the properties, so a retry that differs only in spelling or in the interface that sent it is a
+ * duplicate.
  *
  * @param meter what was used
  * @param quantity how much; negative for a correction
  * @param timestamp when
- * @param propertiesHash a hash of further content that is not stored; 0 if there is none
+ * @param propertiesHash a hash of further content; 0 if there is none
+ * @param properties that content as JSON, which only the change history keeps; empty if unknown
  */
 public record UsageEvent(
-    String meter, BigDecimal quantity, Instant timestamp, long propertiesHash) {
+    String meter, BigDecimal quantity, Instant timestamp, long propertiesHash, String properties) {
   static final Codec<UsageEvent> CODEC = Codec.of(UsageEvent::encode, UsageEvent::decode);
 
   /** Validates {@code meter} and {@code quantity}. */
@@ -27,19 +30,33 @@ public record UsageEvent(
     quantity = Decimals.checkDecimal("quantity", quantity);
   }
 
+  /** Creates an event without the text of its properties. */
+  public UsageEvent(String meter, BigDecimal quantity, Instant timestamp, long propertiesHash) {
+    this(meter, quantity, timestamp, propertiesHash, "");
+  }
+
   /** Returns an event with an integer quantity and no properties. */
   public static UsageEvent of(String meter, long quantity, Instant timestamp) {
     return new UsageEvent(meter, BigDecimal.valueOf(quantity), timestamp, 0);
   }
 
+  long computeContentHash() {
+    return Hashing.xxh3_64().hashBytesToLong(writeHashedFields().toByteArray());
+  }
+
+  /** Release 0.2.0 ignores the last field. */
   private byte[] encode() {
+    BinaryWriter writer = writeHashedFields();
+    return (properties.isEmpty() ? writer : writer.writeText(properties)).toByteArray();
+  }
+
+  private BinaryWriter writeHashedFields() {
     return new BinaryWriter()
         .writeText(meter)
         .writeDecimal(quantity)
         .writeSigned(timestamp.getEpochSecond())
         .writeUnsigned(timestamp.getNano())
-        .writeUnsigned(propertiesHash)
-        .toByteArray();
+        .writeUnsigned(propertiesHash);
   }
 
   private static UsageEvent decode(byte[] bytes) {
@@ -48,6 +65,7 @@ public record UsageEvent(
         reader.readText(),
         reader.readDecimal(),
         Instant.ofEpochSecond(reader.readSigned(), reader.readUnsigned()),
-        reader.readUnsigned());
+        reader.readUnsigned(),
+        reader.hasRemaining() ? reader.readText() : "");
   }
 }

@@ -114,6 +114,7 @@ public final class EventBatchParser {
     String quantity = null;
     String timestamp = null;
     long propertiesHash = 0;
+    String properties = "";
     int memberBits = 0;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
@@ -130,10 +131,13 @@ public final class EventBatchParser {
         case "meter" -> meter = readIdentifier(name);
         case "quantity" -> quantity = readScalar(name);
         case "timestamp" -> timestamp = readScalar(name);
-        case "properties" ->
-            propertiesHash =
-                ContentHash.hashValue(
-                    parser, () -> recordError("each member of properties must occur once"));
+        case "properties" -> {
+          var copier = new CopyingParser(parser);
+          propertiesHash =
+              ContentHash.hashValue(
+                  copier, () -> recordError("each member of properties must occur once"));
+          properties = copier.finishCopy();
+        }
         default -> parser.skipChildren();
       }
     }
@@ -148,7 +152,8 @@ public final class EventBatchParser {
               requireMember("meter", meter),
               parseQuantity(requireMember("quantity", quantity)),
               Timestamps.parseTimestamp("timestamp", requireMember("timestamp", timestamp)),
-              propertiesHash));
+              propertiesHash,
+              properties));
     } catch (InvalidInputException e) {
       return new InvalidEvent(id, org, String.valueOf(e.getMessage()));
     }

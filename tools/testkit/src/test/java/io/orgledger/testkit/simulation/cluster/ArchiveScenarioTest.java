@@ -1,0 +1,414 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.fsck.BucketChecker;
+import io.orgledger.internal.fsck.Finding;
+import io.orgledger.internal.head.ReadReservation;
+import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.history.ArchiveReader;
+import io.orgledger.internal.history.ArchiveResult;
+import io.orgledger.internal.history.ArchiveResult.Cause;
+import io.orgledger.internal.history.ArchiveResult.Gap;
+import io.orgledger.internal.history.ArchiveResult.KeyRecords;
+import io.orgledger.internal.history.ArchiveResult.PartitionRecords;
+import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.history.KeyPosition;
+import io.orgledger.internal.history.KeyRange;
+import io.orgledger.internal.history.PartitionCursor;
+import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.HistoryManifest;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
+import io.orgledger.testkit.simulation.model.Action;
+import io.orgledger.testkit.simulation.model.SimulatedApplication;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ArchiveScenarioTest {
+  private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(2);
+  private static final int PARTITION = HistoryNames.getPartition(KEY);
+  private static final HistorySettings SMALL_FILES =
+      new HistorySettings(
+          true,
+          Duration.ofDays(35).toMillis(),
+          SECONDS.toNanos(1),
+          40_000,
+          1500,
+          300,
+          900,
+          1800,
+          3,
+          SECONDS.toNanos(2));
+
+  private Scenario scenario;
+
+  private SimulatedReplica startCluster(HistorySettings history) {
+    scenario = new Scenario(ClusterSettings.DEFAULT.withHistory(history));
+    return scenario.startReplica("a");
+  }
+
+  @Test
+  void readsRangesOfVersionsAndTimesAfterMerges() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    for (int count = 0; count < 10; count++) {
+      scenario.saveWrites(holder, 6);
+      waitForIngest();
+    }
+
+    List<ChangeRecord> records = readRecords(KeyRange.ofVersions(0, Long.MAX_VALUE));
+
+    assertThat(getManifest().getRunsList()).anyMatch(run -> !run.getCatalogName().isEmpty());
+    assertThat(records).extracting(ChangeRecord::getVersion).isEqualTo(listVersions(1, 60));
+    assertThat(records)
+        .allMatch(record -> record.getOperation().equals("act") && !record.getIdText().isEmpty());
+    assertThat(readRecords(KeyRange.ofVersions(20, 30))).isEqualTo(records.subList(20, 30));
+    assertThat(
+            readRecords(
+                KeyRange.ofTimes(records.get(9).getTime() + 1, records.get(41).getTime() - 1)))
+        .isEqualTo(records.subList(10, 41));
+    assertThat(runFsck()).isEmpty();
+  }
+
+  @Test
+  void archivesWritesOfCrashedHolderFromItsRoot() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    scenario.startReplica("b");
+    scenario.store.addRule(matchIntervalPuts(holder), StoreFault.FAIL, Duration.ZERO);
+    scenario.saveWrites(holder, 5);
+
+    holder.getProcess().crash();
+
+    assertThat(readRecords(KeyRange.ofVersions(0, 5))).hasSize(5);
+  }
+
+  @Test
+  void carriesRecordOfHeadIfSuccessorCrashesBeforeItsAcquire() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    SimulatedReplica successor = scenario.startReplica("b");
+    SimulatedReplica entryPoint = scenario.startReplica("c");
+    scenario.saveWrites(holder, 1);
+    scenario.store.addRule(
+        request -> Scenario.matchCommits(successor).test(request) && successor.holdsKey(KEY),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    holder.getProcess().crash();
+    scenario.saveWrites(entryPoint, 1);
+    assertThat(scenario.getHead().getNewWriteCount()).isEqualTo(1);
+    assertThat(scenario.audit.isListed(successor.getLogId(), KEY)).isFalse();
+
+    successor.getProcess().crash();
+    scenario.store.heal();
+    scenario.saveWrites(entryPoint, 1);
+
+    assertThat(readRecords(KeyRange.ofVersions(0, 3)))
+        .extracting(ChangeRecord::getRound)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void omitsRecordOfLargeWriteThatNoRunHasSaved() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    SimulatedReplica successor = scenario.startReplica("b");
+    scenario.saveWrites(holder, 1);
+    scenario.store.addRule(
+        request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
+    scenario.cluster.submitWrite(holder, createLargeWrite(5000), TIMEOUT);
+    scenario.world.runFor(Duration.ofSeconds(4));
+    assertThat(scenario.audit.getSavedVersion(KEY)).as("the write needs its record").isEqualTo(1);
+
+    holder.getProcess().crash();
+    scenario.store.heal();
+    scenario.world.runFor(Duration.ofSeconds(2));
+    scenario.saveWrite(successor, createLargeWrite(6000));
+
+    ChangeRecord second = readRecords(KeyRange.ofVersions(1, 2)).get(0);
+    assertThat(second.getEntriesList()).anyMatch(entry -> entry.getNewValue().size() == 6000);
+  }
+
+  @Test
+  void refusesWritesWhileArchiveCannotBeWrittenAndLosesNoRecord() {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    var engine =
+        new EngineSettings(
+            defaults.log(),
+            defaults.ownership(),
+            defaults.state(),
+            8 << 20,
+            HistorySettings.DEFAULT);
+    scenario = new Scenario(new ClusterSettings(engine, Duration.ofMinutes(1), Duration.ZERO));
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.store.addRule(matchIntervalPuts(holder), StoreFault.FORBID, Duration.ZERO);
+
+    Call call = scenario.sendWrite(holder, createLargeWrite(3000));
+    for (int count = 0; count < 1000 && call.isAcknowledged(); count++) {
+      call = scenario.sendWrite(holder, createLargeWrite(3000));
+    }
+
+    assertThat(call.getResponse().getErrorCode()).isEqualTo(ErrorCodes.OVERLOADED);
+    assertThat(holder.getMetric("history_unarchived_bytes"))
+        .as("a sixth of the work limit, and the body of one interval object")
+        .isLessThan(holder.getMemoryBudget().getWorkLimitBytes() / 3);
+    scenario.store.heal();
+    long savedCount = scenario.audit.getSavedVersion(KEY);
+    assertThat(readRecords(KeyRange.ofVersions(0, savedCount))).hasSize((int) savedCount);
+    scenario.saveWrites(holder, 1);
+  }
+
+  @Test
+  void erasesRecordsInRunsIntervalObjectsAndLargeRecords() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    scenario.saveWrites(holder, 8);
+    scenario.saveWrite(holder, createLargeWrite(5000));
+    waitForIngest();
+    scenario.saveWrites(holder, 2);
+    assertThat(scenario.cluster.getErasures().listObjectsWithContent(KEY, 12))
+        .anyMatch(name -> name.contains("/large/"))
+        .anyMatch(name -> name.matches("history/./\\d+/.*"));
+
+    eraseKey(holder);
+
+    assertThat(readKey(KeyRange.ofVersions(0, 12)))
+        .isInstanceOfSatisfying(Gap.class, gap -> assertThat(gap.cause()).isEqualTo(Cause.ERASED));
+    assertThat(readRecords(KeyRange.ofVersions(11, 12)))
+        .singleElement()
+        .matches(ChangeRecord::getCleared);
+  }
+
+  @Test
+  void reportsGapOfReplicaWithoutRetentionWhichStillErasesEarlierRecords() {
+    SimulatedReplica first = startCluster(SMALL_FILES);
+    scenario.startReplica("b");
+    scenario.saveWrites(first, 2);
+    first.getProcess().crash();
+    scenario.cluster.setReplicaSettings(
+        settings -> settings.withHistory(SMALL_FILES.withRetentionMillis(0)));
+    SimulatedReplica second = scenario.startReplica("a");
+    scenario.world.runFor(Duration.ofSeconds(20));
+    scenario.saveWrites(second, 2);
+    scenario.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(readRecords(KeyRange.ofVersions(0, 2)))
+        .as("the other member's retention holds")
+        .hasSize(2);
+    assertThat(readKey(KeyRange.ofVersions(0, 4)))
+        .isInstanceOfSatisfying(
+            Gap.class, gap -> assertThat(gap.cause()).isEqualTo(Cause.NOT_RECORDED));
+    eraseKey(second);
+  }
+
+  @Test
+  void deletesExpiredRecordsAndReportsThem() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    scenario.saveWrites(holder, 3);
+    scenario.saveWrite(holder, createLargeWrite(5000));
+    waitForIngest();
+    scenario.skipTime(holder, Duration.ofDays(34));
+    scenario.saveWrites(holder, 1);
+    waitForIngest();
+    List<ChangeRecord> records = readRecords(KeyRange.ofVersions(0, 5));
+
+    scenario.skipTime(holder, Duration.ofDays(2));
+    scenario.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(readKey(KeyRange.ofVersions(0, 5)))
+        .isInstanceOfSatisfying(
+            Gap.class,
+            gap ->
+                assertThat(gap)
+                    .extracting(Gap::cause, Gap::nextVersion)
+                    .containsExactly(Cause.EXPIRED, 5L));
+    assertThat(readRecords(KeyRange.ofVersions(4, 5))).isEqualTo(records.subList(4, 5));
+    assertThat(readPartition(PartitionCursor.afterTime(records.get(0).getTime())))
+        .isInstanceOf(Gap.class);
+    assertThat(((PartitionRecords) readPartition(PartitionCursor.OLDEST)).records())
+        .isEqualTo(records.subList(4, 5));
+    assertThat(listPartitionObjects()).as("the manifest and one file").hasSize(2);
+  }
+
+  @Test
+  void reportsDeletedFileAndGoesOnIngesting() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    scenario.saveWrites(holder, 1);
+    waitForIngest();
+    String name =
+        HistoryNames.getPartitionPrefix(PARTITION) + getManifest().getRuns(0).getFiles(0).getName();
+    Found file = scenario.store.getObjects().get(name);
+    Runnable restore = scenario.store.hideObject(name);
+    for (int count = 0; count < 4; count++) {
+      scenario.saveWrites(holder, 1);
+      waitForIngest();
+    }
+
+    assertThat(readKey(KeyRange.ofVersions(0, 5))).isInstanceOf(ArchiveResult.Corrupt.class);
+    assertThat(readRecords(KeyRange.ofVersions(1, 5))).hasSize(4);
+    assertThat(runFsck())
+        .extracting(Finding::kind, Finding::objectName)
+        .containsExactly(tuple(Finding.Kind.MISSING, name));
+
+    restore.run();
+    String orphan = HistoryNames.getPartitionPrefix(PARTITION) + "1/0000000000000000";
+    scenario.store.getObjects().put(orphan, file);
+    assertThat(runFsck())
+        .extracting(Finding::kind, Finding::objectName)
+        .containsExactly(tuple(Finding.Kind.COLLECTABLE, orphan));
+  }
+
+  @Test
+  void ordersWriteAndDuplicateAfterTheirCause() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    scenario.saveWrites(holder, 1);
+    long causeTime = MILLISECONDS.toMicros(scenario.world.getWallMillis()) + MINUTES.toMicros(1);
+    SimulatedCluster.ClientWrite write = scenario.createWrite(KEY);
+    Request request =
+        new SimulatedApplication(scenario.cluster.getModel(), null)
+            .encodeWrite(KEY, write.requestId(), write.action()).toBuilder()
+                .setCausalTime(causeTime)
+                .build();
+    List<Response> responses = new ArrayList<>();
+
+    for (int count = 1; count <= 2; count++) {
+      holder
+          .getProcess()
+          .execute(() -> holder.getEngine().submit(request, TIMEOUT.toNanos(), responses::add));
+      scenario.world.runFor(Duration.ofSeconds(1));
+    }
+
+    long time = readRecords(KeyRange.ofVersions(1, 2)).get(0).getTime();
+    assertThat(time).isGreaterThan(causeTime);
+    assertThat(responses).extracting(Response::getCausalTime).containsExactly(time, time);
+  }
+
+  private static Predicate<StoreRequest> matchIntervalPuts(SimulatedReplica replica) {
+    return request ->
+        request.clientAddress().equals(replica.getAddress())
+            && request.isPut(ObjectNames.INTERVAL_PREFIX);
+  }
+
+  private static List<Long> listVersions(long first, long last) {
+    return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+
+  private SimulatedCluster.ClientWrite createLargeWrite(int valueBytes) {
+    return scenario.cluster.createWrite(
+        KEY, Action.Kind.PUT, 0, valueBytes, /* timestamped= */ false);
+  }
+
+  /** The cluster's erasure check searches all objects at the completion. */
+  private void eraseKey(SimulatedReplica replica) {
+    scenario.saveWrite(
+        replica,
+        scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    scenario.world.waitUntil(
+        () -> scenario.cluster.getErasures().findPendingErasure(List.of(KEY)) == null,
+        ARCHIVE_TIMEOUT);
+  }
+
+  private HistoryManifest getManifest() {
+    return scenario.audit.getArchive().getManifest(PARTITION);
+  }
+
+  private Set<String> listPartitionObjects() {
+    String prefix = HistoryNames.getPartitionPrefix(PARTITION);
+    return scenario.store.getObjects().subMap(prefix, prefix + "~").keySet();
+  }
+
+  private void waitForIngest() {
+    long version = scenario.audit.getSavedVersion(KEY);
+    scenario.world.waitUntil(
+        () -> {
+          long time = scenario.audit.getArchive().getTime(KEY, version);
+          return time > 0 && getManifest().getEndTime() >= time;
+        },
+        ARCHIVE_TIMEOUT);
+  }
+
+  private <T> T runOnReader(BiConsumer<StoreClient, Consumer<T>> operation) {
+    SimulatedProcess process = scenario.cluster.getReaderProcess();
+    List<T> results = new ArrayList<>();
+    process.execute(
+        () ->
+            operation.accept(
+                new StoreClient(process.getStore(), process, () -> true), results::add));
+    scenario.world.waitUntil(() -> !results.isEmpty(), ARCHIVE_TIMEOUT);
+    return results.get(0);
+  }
+
+  private ArchiveResult readKey(KeyRange range) {
+    SimulatedProcess process = scenario.cluster.getReaderProcess();
+    var memory = new MemoryBudget(1 << 30).getAccount("read", MemoryBudget.Priority.LOAD);
+    StoredKeyLoader.Result loaded =
+        runOnReader(
+            (store, callback) ->
+                new StoredKeyLoader(
+                        store,
+                        new PagedStateStore(
+                            process, store, store, new Metrics(), StateSettings.DEFAULT))
+                    .load(KEY, new ReadReservation(memory, process), callback));
+    KeyPosition latest = KeyPosition.of(KEY, ((StoredKeyLoader.Loaded) loaded).state());
+    return runOnReader(
+        (store, callback) ->
+            new ArchiveReader(process, store).readKey(latest, range, Long.MAX_VALUE, callback));
+  }
+
+  private ArchiveResult readPartition(PartitionCursor cursor) {
+    return runOnReader(
+        (store, callback) ->
+            new ArchiveReader(scenario.cluster.getReaderProcess(), store)
+                .readPartition(PARTITION, cursor, Long.MAX_VALUE, 1 << 20, callback));
+  }
+
+  /** Waits until the whole range is archived. */
+  private List<ChangeRecord> readRecords(KeyRange range) {
+    ArchiveResult result = readKey(range);
+    for (int count = 0;
+        count < 60 && !(result instanceof KeyRecords page && page.isComplete());
+        count++) {
+      scenario.world.runFor(Duration.ofSeconds(1));
+      result = readKey(range);
+    }
+    assertThat(result)
+        .as("the records of %s", range)
+        .matches(last -> last instanceof KeyRecords page && page.isComplete());
+    return ((KeyRecords) result).records();
+  }
+
+  private List<Finding> runFsck() {
+    SimulatedProcess process = scenario.cluster.getReaderProcess();
+    List<Finding> findings = new ArrayList<>();
+    this.<Boolean>runOnReader(
+        (store, callback) ->
+            new BucketChecker(
+                    process, process.getStore(), 16, 64 << 20, /* collects= */ false, findings::add)
+                .start(() -> callback.accept(true)));
+    return findings.stream()
+        .filter(finding -> finding.objectName().startsWith(ObjectNames.HISTORY_PREFIX))
+        .toList();
+  }
+}
