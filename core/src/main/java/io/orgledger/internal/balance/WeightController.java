@@ -27,8 +27,8 @@ final class WeightController {
   /** Until then the replica compiles its code. */
   private static final int WARM_UP_PERIOD_COUNT = 30;
 
-  private static final int LOW_DELAY_MICROS = 5_000;
-  private static final int HIGH_DELAY_MICROS = 20_000;
+  private static final int LOW_DELAY_MICROS = 2_000;
+  private static final int HIGH_DELAY_MICROS = 8_000;
   private static final int SATURATED_DELAY_MICROS = 100_000;
   private static final int MIN_DELAY_RATIO = 4;
   private static final int MAX_PEER_DELAY_MICROS = 10_000;
@@ -71,7 +71,7 @@ final class WeightController {
     /** Those peers would shed in the same second, before any sees the others' weights. */
     boolean hasManyOverloadedPeers() {
       return peerLoads.stream()
-              .filter(load -> load.getQueueDelayMicros() > HIGH_DELAY_MICROS)
+              .filter(load -> load.getQueueDelayMicros() > 2 * MAX_PEER_DELAY_MICROS)
               .count()
           > peerLoads.size() * MAX_SHED_SHARE;
     }
@@ -120,8 +120,12 @@ final class WeightController {
             && peerDelayMicros <= MAX_PEER_DELAY_MICROS
             && delayMicros > Math.max(HIGH_DELAY_MICROS, MIN_DELAY_RATIO * peerDelayMicros);
     boolean isCalm =
-        fleet.peerLoads().isEmpty() || delayMicros <= Math.max(LOW_DELAY_MICROS, peerDelayMicros);
-    overloadedPeriodCount = isOverloaded ? overloadedPeriodCount + 1 : 0;
+        fleet.peerLoads().isEmpty()
+            || delayMicros <= Math.max(LOW_DELAY_MICROS, 2 * peerDelayMicros);
+    overloadedPeriodCount =
+        isOverloaded
+            ? Math.min(OVERLOADED_PERIOD_COUNT, overloadedPeriodCount + 1)
+            : Math.max(0, overloadedPeriodCount - 1);
     // One late period, as with a garbage collection, must not restart a wait of many minutes.
     calmPeriodCount =
         isCalm ? calmPeriodCount + 1 : Math.max(0, calmPeriodCount - STEP_PERIOD_COUNT);

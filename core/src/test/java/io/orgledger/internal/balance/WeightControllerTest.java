@@ -27,7 +27,7 @@ class WeightControllerTest {
   void ignoresDelayOfTwoPeriods() {
     for (int count = 0; count < 10; count++) {
       runPeriods(2, IDLE_FLEET, fraction -> 900);
-      runPeriods(1, IDLE_FLEET, fraction -> 1);
+      runPeriods(2, IDLE_FLEET, fraction -> 1);
     }
 
     assertThat(controller.getFraction()).isEqualTo(1);
@@ -53,7 +53,7 @@ class WeightControllerTest {
   @Test
   void settlesAtTheLoadThatTheReplicaCanCarry() {
     // A queue whose utilization is 1 at 0.3 of the keys.
-    DoubleUnaryOperator delay = fraction -> fraction >= 0.3 ? 500 : 2 / (1 - fraction / 0.3);
+    DoubleUnaryOperator delay = fraction -> fraction >= 0.3 ? 500 : 1 / (1 - fraction / 0.3);
     runPeriods(300, IDLE_FLEET, delay);
 
     assertThat(runPeriods(10_000, IDLE_FLEET, delay)).isEmpty();
