@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link StoreReader}. */
 public final class DirectStoreReader implements StoreReader {
+  /**
+   * The pages are parsed on the thread that receives a replica's commits, for milliseconds each.
+   */
+  private static final int MAX_REPLICA_LISTING_COUNT = 2;
+
   private final StoreWorkers workers;
+  private final OperationQueue<KeyPage> listings;
 
   private final @Nullable InvocationInterceptor interceptor;
 
@@ -38,6 +44,8 @@ public final class DirectStoreReader implements StoreReader {
     this.clock = clock;
     this.interceptor = interceptor;
     this.workers = workers;
+    listings =
+        new OperationQueue<>(interceptor == null ? Integer.MAX_VALUE : MAX_REPLICA_LISTING_COUNT);
   }
 
   @Override
@@ -83,13 +91,15 @@ public final class DirectStoreReader implements StoreReader {
       throw new IllegalArgumentException("limit must be positive, got " + limit);
     }
     KeyListing listing = new KeyListing(cursor);
-    return workers.submit(
-        "list keys",
-        operation ->
-            operation.runCancellable(
-                () ->
-                    listing.readPage(
-                        operation, limit, page -> operation.complete(page.toKeyPage()))));
+    return listings.submitOperation(
+        () ->
+            workers.submit(
+                "list keys",
+                operation ->
+                    operation.runCancellable(
+                        () ->
+                            listing.readPage(
+                                operation, limit, page -> operation.complete(page.toKeyPage())))));
   }
 
   @Override
