@@ -10,7 +10,7 @@ given the survivors half as many keys again.
 It is a mode of `acceptance`, so it shares no code with the product. Sizes are log-uniform, and at the limit one time in four, since
 uniform sizes would rarely be small and log-uniform ones rarely at the limit. The routes come from `/openapi.json`, so a new route fails
 the run until a burst sends it. The replicas have no proxies on their links, which would run in the generator's process and add its
-pauses to the store's latency. CI leaves the latency unbounded, because it shares its cores with the other fault runs.
+pauses to the store's latency. CI left the latency unbounded until bursts were [paced](../http/bulk-pacing.md).
 
 ## Runs
 

@@ -12,6 +12,6 @@ the square of the root's size. Only records about as small as a write can keep i
 **Cost.** While the root is that large, those records need two puts in turn. The format is unchanged.
 
 **Open.** A soak run of 45 s, on four cores of a busy machine, had a p99 of
-475 ms before and 396 ms with the fixed limit, one run each. The simulator charges no CPU for bytes, so it lacks [the copying](../../../decisions/testing/soak.md) that probably dominates there.
+475 ms before and 396 ms with the fixed limit, one run each. The simulator charges no CPU for bytes, so it lacks [the copying](../../../decisions/testing/soak.md) that probably dominates there. [Pacing such bursts](../../../decisions/http/bulk-pacing.md) later brought that run within its bound.
 
 **Test.** `LargeWriteBurstScenarioTest`. Only the soak test shows the open part.

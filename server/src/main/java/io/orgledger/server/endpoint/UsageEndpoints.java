@@ -31,7 +31,8 @@ final class UsageEndpoints {
               }
               EventBatch.submitEvents(exchange, replica, metrics);
             })
-        .allowBody();
+        .allowBody()
+        .markAsBatch();
     router.addRoute(
         "GET",
         "/v1/orgs/{org}/usage",

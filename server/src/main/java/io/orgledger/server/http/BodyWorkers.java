@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the handlers of requests with large bodies, whose parsing would block an event loop for up
- * to a second. Two size classes have their own threads, so that a batch of events does not wait
- * behind values of megabytes. Thread-safe.
+ * to a second. Three classes have their own threads, so that a batch of events does not wait behind
+ * values, nor those behind values of megabytes. Thread-safe.
+ *
+ * <p>Saving a value costs several times the CPU of parsing it, so a burst of values would saturate
+ * the replica and delay every other organization. While there are small requests, their threads
+ * therefore pause for a multiple of each handler's duration, which grows by itself once the cores
+ * are contended (journal/decisions/http/bulk-pacing.md).
  */
 public final class BodyWorkers implements AutoCloseable {
 
@@ -26,21 +31,32 @@ public final class BodyWorkers implements AutoCloseable {
 
   private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(250);
 
+  /**
+   * With the work that follows in the core, such a thread then causes about half a core of load.
+   */
+  private static final int SHARED_PAUSE_FACTOR = 7;
+
+  private static final long SHARED_PERIOD_NANOS = MILLISECONDS.toNanos(1000);
+
   private final HttpMemory memory;
+  private final SizeClass batches;
   private final SizeClass medium;
   private final SizeClass large;
+  private volatile long smallRequestNanos = System.nanoTime() - SHARED_PERIOD_NANOS;
 
   private record SizeClass(Account account, ExecutorService executor) {}
 
   public BodyWorkers(HttpMemory memory, int threadCount) {
     this.memory = memory;
+    batches = createSizeClass("batch", threadCount);
     medium = createSizeClass("medium", threadCount);
-    large = createSizeClass("large", 1);
+    large = createSizeClass("large", /* threadCount= */ 1);
   }
 
   /** Runs {@code handler} on a worker thread, or {@code refusal} if there is no memory for it. */
-  void runHandler(int bodyBytes, Runnable handler, Runnable refusal) {
-    SizeClass sizeClass = bodyBytes <= HttpMemory.MAX_MEDIUM_BYTES ? medium : large;
+  void runHandler(int bodyBytes, boolean isBatch, Runnable handler, Runnable refusal) {
+    SizeClass sizeClass =
+        bodyBytes > HttpMemory.MAX_MEDIUM_BYTES ? large : isBatch ? batches : medium;
     long parsingBytes = (long) bodyBytes * HttpMemory.PARSING_BYTES_PER_BODY_BYTE;
     sizeClass
         .executor()
@@ -48,16 +64,33 @@ public final class BodyWorkers implements AutoCloseable {
             () -> {
               long startNanos = System.nanoTime();
               runWithMemory(sizeClass.account(), parsingBytes, handler, refusal);
-              if (bodyBytes > HttpMemory.MAX_MEDIUM_BYTES) {
-                // Saving a value costs more CPU than parsing it, so values would pile up in the
-                // core.
-                LockSupport.parkNanos(Math.min(MAX_PAUSE_NANOS, System.nanoTime() - startNanos));
-              }
+              LockSupport.parkNanos(
+                  Math.min(
+                      MAX_PAUSE_NANOS,
+                      getPauseFactor(sizeClass) * (System.nanoTime() - startNanos)));
             });
+  }
+
+  /** Notes a request that a burst of values would delay. Rarely writes, so event loops share it. */
+  void recordSmallRequest() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - smallRequestNanos > SHARED_PERIOD_NANOS / 10) {
+      smallRequestNanos = nowNanos;
+    }
+  }
+
+  private int getPauseFactor(SizeClass sizeClass) {
+    if (sizeClass.equals(large)) {
+      // Even without other requests, these values would pile up in the core.
+      return 1;
+    }
+    boolean isShared = System.nanoTime() - smallRequestNanos < SHARED_PERIOD_NANOS;
+    return sizeClass.equals(medium) && isShared ? SHARED_PAUSE_FACTOR : 0;
   }
 
   @Override
   public void close() {
+    batches.executor().shutdownNow();
     medium.executor().shutdownNow();
     large.executor().shutdownNow();
   }

@@ -356,6 +356,10 @@ public final class Exchange {
     }
   }
 
+  Route getRoute() {
+    return Objects.requireNonNull(route);
+  }
+
   void runHandler() {
     Route matchedRoute = Objects.requireNonNull(route);
     try {

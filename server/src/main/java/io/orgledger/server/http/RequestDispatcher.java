@@ -66,10 +66,16 @@ public final class RequestDispatcher {
       Object unused =
           replicaStart.thenRunAsync(() -> runHandler(exchange), exchange.getEventLoop());
     } else if (bodyBytes <= HttpMemory.MAX_SMALL_BYTES) {
+      if (!exchange.getRoute().isProbe()) {
+        workers.recordSmallRequest();
+      }
       exchange.runHandler();
     } else {
       workers.runHandler(
-          bodyBytes, exchange::runHandler, () -> exchange.sendError(HttpMemory.newRefusal()));
+          bodyBytes,
+          exchange.getRoute().isBatch(),
+          exchange::runHandler,
+          () -> exchange.sendError(HttpMemory.newRefusal()));
     }
   }
 }

@@ -20,6 +20,7 @@ public final class Route {
   private final Set<String> parameterNames = new TreeSet<>(Set.of(TIMEOUT_PARAMETER));
   private boolean bodyAllowed;
   private boolean isProbe;
+  private boolean isBatch;
 
   Route(Access access) {
     this.access = access;
@@ -40,6 +41,16 @@ public final class Route {
   /** Keeps the status 503 of this route, which is an answer and no failure, out of the metrics. */
   public void markAsProbe() {
     isProbe = true;
+  }
+
+  /** Declares that a large body has many small writes, which queue limits admit one by one. */
+  public Route markAsBatch() {
+    isBatch = true;
+    return this;
+  }
+
+  boolean isBatch() {
+    return isBatch;
   }
 
   boolean isProbe() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.orgledger.internal.base.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,6 +21,23 @@ class BodyWorkersTest {
   @AfterEach
   void closeWorkers() {
     workers.close();
+  }
+
+  @Test
+  void pausesBetweenValuesButNotBatchesWhileThereAreSmallRequests() throws Exception {
+    var valueStartNanos = new CompletableFuture<Long>();
+    var batchStartNanos = new CompletableFuture<Long>();
+    workers.recordSmallRequest();
+    long startNanos = System.nanoTime();
+
+    for (boolean isBatch : new boolean[] {false, true}) {
+      var next = isBatch ? batchStartNanos : valueStartNanos;
+      workers.runHandler(100_000, isBatch, () -> LockSupport.parkNanos(40_000_000), () -> {});
+      workers.runHandler(100_000, isBatch, () -> next.complete(System.nanoTime()), () -> {});
+    }
+
+    assertThat(valueStartNanos.get() - startNanos).isGreaterThan(250_000_000);
+    assertThat(batchStartNanos.get()).isLessThan(valueStartNanos.get());
   }
 
   @Test
@@ -71,7 +89,8 @@ class BodyWorkersTest {
 
   private boolean tryRunHandler(int bodyBytes) {
     CompletableFuture<Boolean> hasRun = new CompletableFuture<>();
-    workers.runHandler(bodyBytes, () -> hasRun.complete(true), () -> hasRun.complete(false));
+    workers.runHandler(
+        bodyBytes, /* isBatch= */ false, () -> hasRun.complete(true), () -> hasRun.complete(false));
     return hasRun.join();
   }
 }
