@@ -68,8 +68,13 @@ public final class MemberCodec {
         .withAdvertisement(fromRecord(record.getAdvertisement()));
   }
 
+  /** A weight that would give the scores no order makes the record count as absent. */
   public static Advertisement fromRecord(AdvertisementRecord record) {
-    return record.getRevision() == 0
+    boolean hasValidWeights =
+        record.getWeight() > 0
+            && record.getWeight() <= record.getConfiguredWeight()
+            && record.getConfiguredWeight() <= Advertisement.MAX_WEIGHT;
+    return record.getRevision() == 0 || !hasValidWeights
         ? Advertisement.DEFAULT
         : new Advertisement(
             record.getRevision(),

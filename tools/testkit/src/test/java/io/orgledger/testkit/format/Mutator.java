@@ -110,6 +110,9 @@ final class Mutator {
       case MESSAGE -> mutateMessage((Message) value);
       case INT -> (Object) (int) mutateNumber((Integer) value);
       case LONG -> (Object) mutateNumber((Long) value);
+      case DOUBLE ->
+          (Object)
+              new double[] {Double.NaN, Double.POSITIVE_INFINITY, -1, 0, 0.5, 3}[random.nextInt(6)];
       case BOOLEAN -> !(Boolean) value;
       case STRING -> mutateBytes(ByteString.copyFromUtf8((String) value)).toStringUtf8();
       case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown(random.nextInt(8));
