@@ -87,6 +87,8 @@ final class HttpExchange {
   static void configureConnection(HttpConnection connection) {
     ChannelHandlerContext handler = ((HttpClientConnection) connection).channelHandlerContext();
     InterimResponseFilter.addToConnection(connection);
+    // The request reports the failure. Without a handler, Vert.x logs an error for each connection.
+    connection.exceptionHandler(error -> {});
     // Otherwise the kernel accepts megabytes at once, and an upload shows no progress after that.
     handler.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * PROGRESS_BYTES);
   }

@@ -3,19 +3,25 @@ package io.orgledger.testkit.check;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.emulator.storage.AuditReader;
 import io.orgledger.emulator.storage.AuditRecord;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
+import io.orgledger.testkit.cluster.LocalEmulator;
+import io.orgledger.testkit.cluster.LocalZone;
 import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.history.proto.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the emulator's audit trail, and compares the clients' answers with what landed. The
@@ -36,8 +42,27 @@ public final class AuditCheck {
     this.findings = findings;
   }
 
+  /**
+   * Includes the zonal buckets of a local run, whose directories are beside {@code dataDirectory}.
+   */
   void replayTrail(Path dataDirectory) throws IOException {
-    AuditReader.readRecords(dataDirectory, this::replayRecord);
+    List<BucketTrail> trails = new ArrayList<>();
+    try {
+      trails.add(new BucketTrail(List.of(dataDirectory), this::replayRecord));
+      for (int index = 0; index < LocalZone.COUNT; index++) {
+        Path zonalDirectory = dataDirectory.resolveSibling(LocalZone.getBucketName(index));
+        if (Files.exists(zonalDirectory)) {
+          trails.add(
+              new BucketTrail(
+                  LocalEmulator.listDataDirectories(zonalDirectory), new ZonalReplay(index)));
+        }
+      }
+      BucketTrail.replayTrails(trails);
+    } finally {
+      for (BucketTrail trail : trails) {
+        trail.close();
+      }
+    }
     if (findings.getCheckedCount(Property.STORE_ORDER) == 0) {
       throw new IOException(
           dataDirectory + " has no audit trail of heads or logs under the prefix '" + prefix + "'");
@@ -45,27 +70,84 @@ public final class AuditCheck {
   }
 
   void replayRecord(AuditRecord record) {
+    auditRecord(record, name -> auditRegionalRecord(name, record));
+  }
+
+  private void auditRegionalRecord(String name, AuditRecord record) {
+    boolean isLogObject = name.startsWith(ObjectNames.LOG_PREFIX);
+    if (record.isDelete()) {
+      audit.auditDeletion(record.client(), name);
+      logObjects.remove(name);
+    } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
+      audit.auditPut(name, null, new Found(ByteString.EMPTY, requireNonNull(record.etag())));
+    } else if (isLogObject || name.startsWith(ObjectNames.HEAD_PREFIX)) {
+      findings.addChecked(Property.STORE_ORDER, 1);
+      Found current = toObject(record);
+      audit.auditPut(name, isLogObject ? logObjects.put(name, current) : null, current);
+    }
+  }
+
+  private static Found toObject(AuditRecord put) {
+    if (put.body() == null) {
+      throw new IllegalArgumentException(
+          "the audit trail lacks the body of %s: run the store with --audit-bodies '%s'"
+              .formatted(put.name(), BODY_PATTERN));
+    }
+    return new Found(ByteString.copyFrom(put.body()), requireNonNull(put.etag()));
+  }
+
+  /** Follows the objects of one zonal bucket. */
+  private final class ZonalReplay implements BucketTrail.Listener {
+    private final int bucketIndex;
+    private final Map<String, Found> objects = new HashMap<>();
+
+    ZonalReplay(int bucketIndex) {
+      this.bucketIndex = bucketIndex;
+    }
+
+    @Override
+    public void onRecord(AuditRecord record) {
+      Found previous = objects.get(record.name());
+      Found current = applyRecord(record);
+      auditRecord(
+          record,
+          name -> {
+            if (current == null) {
+              audit.auditZonalDeletion(bucketIndex, record.client(), name);
+            } else {
+              findings.addChecked(Property.STORE_ORDER, 1);
+              audit.auditZonalPut(bucketIndex, name, previous, current);
+            }
+          });
+    }
+
+    @Override
+    public void onDataReplaced(boolean isEmpty) {
+      objects.clear();
+      if (isEmpty) {
+        audit.auditZonalLoss(bucketIndex);
+      }
+    }
+
+    @Override
+    public void onRestoredRecord(AuditRecord record) {
+      applyRecord(record);
+    }
+
+    /** Returns the new object, or null for a deletion. */
+    private @Nullable Found applyRecord(AuditRecord record) {
+      return objects.compute(
+          record.name(), (name, previous) -> record.isDelete() ? null : toObject(record));
+    }
+  }
+
+  /** Passes the name below the cluster's prefix to {@code check}, and records its violation. */
+  private void auditRecord(AuditRecord record, Consumer<String> check) {
     if (hasFailed || !record.name().startsWith(prefix)) {
       return;
     }
-    String name = record.name().substring(prefix.length());
-    boolean isLogObject = name.startsWith(ObjectNames.LOG_PREFIX);
     try {
-      if (record.isDelete()) {
-        audit.auditDeletion(record.client(), name);
-        logObjects.remove(name);
-      } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
-        audit.auditPut(name, null, new Found(ByteString.EMPTY, requireNonNull(record.etag())));
-      } else if (isLogObject || name.startsWith(ObjectNames.HEAD_PREFIX)) {
-        if (record.body() == null) {
-          throw new IllegalArgumentException(
-              "the audit trail lacks the body of %s: run the store with --audit-bodies '%s'"
-                  .formatted(name, BODY_PATTERN));
-        }
-        findings.addChecked(Property.STORE_ORDER, 1);
-        var current = new Found(ByteString.copyFrom(record.body()), requireNonNull(record.etag()));
-        audit.auditPut(name, isLogObject ? logObjects.put(name, current) : null, current);
-      }
+      check.accept(record.name().substring(prefix.length()));
     } catch (Violation violation) {
       hasFailed = true;
       findings.addViolation(
@@ -73,7 +155,7 @@ public final class AuditCheck {
           "audit record %d, for %s by %s at %s: %s"
               .formatted(
                   record.sequence(),
-                  name,
+                  record.name().substring(prefix.length()),
                   record.client(),
                   Instant.ofEpochMilli(record.timeMillis()),
                   violation.getMessage()));

@@ -36,16 +36,13 @@ public final class LocalEmulator {
     arguments.addAll(List.of("--data-dir", directory.resolve(name).toString()));
   }
 
-  /**
-   * Returns the data directories that the emulator {@code name} has had in {@code directory},
-   * oldest first.
-   */
-  public static List<Path> listDataDirectories(Path directory, String name) {
+  /** Returns the directories that {@code dataDirectory} has replaced, oldest first, and then it. */
+  public static List<Path> listDataDirectories(Path dataDirectory) {
     Stream<Path> replaced =
         Stream.iterate(0, index -> index + 1)
-            .map(index -> getReplacedDirectory(directory, name, index))
+            .map(index -> getReplacedDirectory(dataDirectory, index))
             .takeWhile(Files::exists);
-    return Stream.concat(replaced, Stream.of(directory.resolve(name))).toList();
+    return Stream.concat(replaced, Stream.of(dataDirectory)).toList();
   }
 
   public String getName() {
@@ -90,9 +87,10 @@ public final class LocalEmulator {
    * Gives the killed emulator the directory {@code data}. The old one stays for its audit trail.
    */
   public void replaceData(Path data) throws IOException {
-    int replacedCount = listDataDirectories(directory, name).size() - 1;
-    Files.move(directory.resolve(name), getReplacedDirectory(directory, name, replacedCount));
-    Files.move(data, directory.resolve(name));
+    Path dataDirectory = directory.resolve(name);
+    int replacedCount = listDataDirectories(dataDirectory).size() - 1;
+    Files.move(dataDirectory, getReplacedDirectory(dataDirectory, replacedCount));
+    Files.move(data, dataDirectory);
   }
 
   List<ServerProcess> getProcesses() {
@@ -114,7 +112,7 @@ public final class LocalEmulator {
     return processes.get(processes.size() - 1);
   }
 
-  private static Path getReplacedDirectory(Path directory, String name, int index) {
-    return directory.resolve(name + ".replaced-" + index);
+  private static Path getReplacedDirectory(Path dataDirectory, int index) {
+    return dataDirectory.resolveSibling(dataDirectory.getFileName() + ".replaced-" + index);
   }
 }
