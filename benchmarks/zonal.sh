@@ -9,6 +9,9 @@
 #   The variables of failover.sh set the size of the runs.
 set -euo pipefail
 
+# A replica's optimizing compiler is busy for about half a minute of load.
+export WARM_UP=${WARM_UP:-50s}
+
 cases=()
 while [ $# -gt 0 ] && [ "$1" != -- ]; do
   cases+=("$1")

@@ -22,6 +22,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
 | [slot-timing](decisions/commit/slot-timing.md) | The slot interval follows the load of a group | Current |
 | [busy-writer](decisions/commit/busy-writer.md) | Stream messages are urgent, and holders leave a busy writer; it has no thread of its own | Current |
+| [zonal-latency](decisions/commit/zonal-latency.md) | Zonal slots of 5 ms or more by CPU load; no regional request for reads or meters | Current |
 | [writer-choice](decisions/commit/writer-choice.md) | Stream writers announce their load, and surplus streams merge | Current |
 | [stream-by-default](decisions/commit/stream-by-default.md) | The stream is always on; erasures, refused objects and denied requests under it | Current |
 | [stream-congestion](decisions/commit/stream-congestion.md) | Segments, fallback roots and spills back off on a saturated link or a throttling store | Current |
@@ -138,6 +139,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [store-contract](decisions/store/store-contract.md) | Each violation of the store contract gives a named error | Current |
 | [store-limits](decisions/store/store-limits.md) | Commits under S3's request limits | Current |
 | [store-stack](decisions/store/store-stack.md) | One health table, and one HTTP store with dialects | Current |
+| [directory-buckets](decisions/store/directory-buckets.md) | A dialect with sessions that a timer renews; refused as the regional store | Current |
 
 ## Structure
 

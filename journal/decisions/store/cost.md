@@ -30,7 +30,7 @@ The reference column has the logs of 100 replicas with the same keys, load and c
 Each of the three changes below affects its own row, so the rows show what each gains by itself. The margin is smaller than the model's omissions:
 
 - With 35 days of ids, the search for collisions reads 35 filters a day for each key, which is $0.002 at the reference load by calculation. The reference total is then $0.101.
-- With eight meters on each key, the keys cost $0.082 instead of $0.021 at 6,000 writes/s ($0.114 before). $0.047 of that is page reads. I did not trace them; the first event of a quarter hour probably reads a leaf that the cache has no room for.
+- With eight meters on each key, the keys cost $0.082 instead of $0.021 at 6,000 writes/s ($0.114 before). $0.047 of that is page reads. They were [a needless lookup](../commit/zonal-latency.md), which is gone.
 - With 20,000 active keys on a replica they cost $0.297 ($0.403 before), mostly for reloading states.
 - Duplicates, reads and Zipf keys are not modeled.
 

@@ -75,6 +75,20 @@ final class BenchCommandTest {
   }
 
   @Test
+  void savesWritesInZonalEmulatorsWhileOneIsDown() throws IOException {
+    CommandResult result =
+        runCommand(
+            "bench --zonal --replicas 1 --keys 5 --key-size-scale 0.1 --rate 50 --warm-up 3"
+                + " --scenario zonal-outage --fault-after 0 --fault-duration 2 --duration 3 --json");
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    JsonNode report = JSON.readTree(result.out());
+    assertThat(report.at("/faults/0/name").asText()).isEqualTo("zonal-outage");
+    assertThat(report.at("/zonal_store/PUT").asInt()).isGreaterThan(50);
+    assertThat(report.at("/store_by_directory").has("logs/slot.PUT")).isFalse();
+  }
+
+  @Test
   void reachesEmulatorOverTlsWithS3Limits() throws IOException {
     CommandResult result =
         runCommand(

@@ -214,7 +214,9 @@ final class CommitPipeline {
 
   private void sendBatch() {
     sendTimer = null;
-    if (isStreaming() && accumulator.hasNewRecords()) {
+    // An empty batch confirms reads in a zonal stream much sooner than a regional GET does.
+    if (isStreaming()
+        && (accumulator.hasNewRecords() || (stream.isZonal() && barrier.needsRequest()))) {
       nextCommitUrgent = false;
       appendBatch().confirmCallbacks.addAll(barrier.takeCallbacks());
       runSet.startMaintenance();

@@ -21,6 +21,10 @@ final class SlotClock {
   /** Each change makes a few batches miss their put. */
   private static final long MIN_CHANGE_NANOS = MILLISECONDS.toNanos(1);
 
+  /** Above this busy fraction, a writer's queues add more latency than a longer interval does. */
+  private static final double TARGET_CPU_LOAD = 0.6;
+
+  private final long initialIntervalNanos;
   private final long maxIntervalNanos;
   private long intervalNanos;
 
@@ -30,9 +34,10 @@ final class SlotClock {
   /** The tick that the latest slot has used. */
   private long usedTickNanos;
 
-  SlotClock(long maxIntervalNanos, long nowNanos) {
+  SlotClock(long initialIntervalNanos, long maxIntervalNanos, long nowNanos) {
+    this.initialIntervalNanos = initialIntervalNanos;
     this.maxIntervalNanos = maxIntervalNanos;
-    intervalNanos = maxIntervalNanos;
+    intervalNanos = initialIntervalNanos;
     originNanos = nowNanos;
     usedTickNanos = nowNanos;
   }
@@ -51,8 +56,20 @@ final class SlotClock {
             ? 0
             : SECONDS.toNanos(MIN_WRITES_PER_PUT) / Math.max(1, load.writesPerSecond());
     long cpuNanos = NANOS_PER_ATTACHMENT * load.messageWeight() / GroupLoad.FULL_MESSAGE_WEIGHT;
-    long targetNanos =
-        Math.min(maxIntervalNanos, Math.max(MIN_INTERVAL_NANOS, Math.max(costNanos, cpuNanos)));
+    setInterval(Math.max(MIN_INTERVAL_NANOS, Math.max(costNanos, cpuNanos)), nowNanos);
+  }
+
+  /**
+   * The policy of a zonal stream, whose puts are cheap: the initial interval, or a longer one that
+   * keeps {@code cpuLoad} at its target (journal/decisions/commit/zonal-latency.md).
+   */
+  void adaptIntervalToCpu(double cpuLoad, long nowNanos) {
+    long stepCount = Math.round(intervalNanos * cpuLoad / TARGET_CPU_LOAD / MIN_CHANGE_NANOS);
+    setInterval(Math.max(initialIntervalNanos, stepCount * MIN_CHANGE_NANOS), nowNanos);
+  }
+
+  private void setInterval(long requestedNanos, long nowNanos) {
+    long targetNanos = Math.min(maxIntervalNanos, requestedNanos);
     if (Math.abs(targetNanos - intervalNanos) >= MIN_CHANGE_NANOS) {
       originNanos = nowNanos + getTickDelayNanos(nowNanos);
       intervalNanos = targetNanos;

@@ -188,6 +188,10 @@ public final class StreamSender {
     return state == State.ATTACHED || state == State.LATE;
   }
 
+  public boolean isZonal() {
+    return attachment.getZonalSetId() != 0;
+  }
+
   /** Returns whether the log is attached, and waits for a batch for longer than usual. */
   public boolean isLate() {
     return state == State.LATE || (state == State.ATTACHED && lastSavedBatch < lastLateBatch);

@@ -10,7 +10,7 @@ enum StreamTier {
   /** A reservation takes a put and a read of the regional bucket, in either tier. */
   private static final int REGIONAL_RESERVATION_LEAD = 32;
 
-  private static final long MAX_ZONAL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  private static final long ZONAL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
   private final int speedup;
 
@@ -18,10 +18,10 @@ enum StreamTier {
     this.speedup = speedup;
   }
 
-  /** Returns the longest time between two ticks of a {@link SlotClock}. */
+  /** Returns the initial time between two ticks of a {@link SlotClock}. */
   long getPutIntervalNanos(StreamSettings settings) {
     return this == ZONAL
-        ? Math.min(MAX_ZONAL_INTERVAL_NANOS, settings.putIntervalNanos())
+        ? Math.min(ZONAL_INTERVAL_NANOS, settings.putIntervalNanos())
         : settings.putIntervalNanos();
   }
 

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,9 @@ final class StreamWriter {
   private final Metrics.Counter segmentCount;
   private final SlotClock clock;
 
+  /** Null for a regional stream, whose interval follows the cost of its puts. */
+  private final @Nullable DoubleSupplier cpuLoad;
+
   /** The attachments that have a pin, by number. */
   private final Map<Long, Attachment> attachments = new LinkedHashMap<>();
 
@@ -112,7 +116,12 @@ final class StreamWriter {
     this.peers = peers;
     this.settings = settings;
     segmentCount = metrics.getCounter("stream_segments_total");
-    clock = new SlotClock(sink.getTier().getPutIntervalNanos(settings), scheduler.getNanos());
+    clock =
+        new SlotClock(
+            sink.getTier().getPutIntervalNanos(settings),
+            settings.putIntervalNanos(),
+            scheduler.getNanos());
+    cpuLoad = sink.getTier() == StreamTier.ZONAL ? scheduler.createProcessLoadSampler() : null;
     pacer = new SegmentPacer(sink.getTier().getMinHedgeDelayNanos(settings), scheduler.getNanos());
     this.sink = sink;
     reservations = new SlotReservations(sink, store, confirmLogOpen);
@@ -194,7 +203,11 @@ final class StreamWriter {
   }
 
   void adaptInterval(GroupLoad load) {
-    clock.adaptInterval(load, peers.getView().hasPlannedMoves(), scheduler.getNanos());
+    if (cpuLoad == null) {
+      clock.adaptInterval(load, peers.getView().hasPlannedMoves(), scheduler.getNanos());
+    } else {
+      clock.adaptIntervalToCpu(cpuLoad.getAsDouble(), scheduler.getNanos());
+    }
   }
 
   /**

@@ -11,7 +11,7 @@ class SlotClockTest {
   @CsvSource({"5, false, 20", "5, true, 12", "16, true, 16", "22, true, 20"})
   void ignoresCostButNotMessagesDuringPlannedMoves(
       int holderCount, boolean hasPlannedMoves, long expectedMillis) {
-    SlotClock clock = new SlotClock(MILLISECONDS.toNanos(20), 0);
+    SlotClock clock = new SlotClock(MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(20), 0);
     var load = new GroupLoad(200L * holderCount, GroupLoad.FULL_MESSAGE_WEIGHT * holderCount);
 
     clock.adaptInterval(load, hasPlannedMoves, 0);
