@@ -207,11 +207,6 @@ public final class IdPageFilter implements Page {
     return (int) ((sortKey - firstKey) / bucketWidth);
   }
 
-  /** Reads this object, and the lengths that the bounds checks of its arrays need. */
-  public int touchFields() {
-    return bucketStarts.length + bucketBits.length + fingerprints.length;
-  }
-
   /** Reads the memory that {@link #findCandidate} needs, with no branch that depends on it. */
   public int touchCandidate(long sortKey) {
     int bucket = getBucket(Math.max(firstKey, Math.min(sortKey, lastKey)));

@@ -60,15 +60,8 @@ public final class IdReader {
     return recentRuns.filterBytes;
   }
 
-  /** Reads what {@link #findRequest} needs, in steps from a {@code depth} of 1 to 3. */
-  public int touchRuns(Request request, int depth) {
-    return switch (depth) {
-      case 1 -> recentRuns.getRunCount();
-      case 2 -> recentRuns.touchFirstFilter();
-      default ->
-          recentRuns.touchCandidates(
-              IdRecords.computeSortKey(request.getIdHigh(), request.getIdLow()));
-    };
+  public int touchRuns() {
+    return recentRuns.getRunCount();
   }
 
   public RequestLookup findRequest(

@@ -65,34 +65,29 @@ final class RecentIdRuns {
 
   /** Returns true only if the filters of all recent runs are at hand and none has the key. */
   boolean excludes(long sortKey) {
-    for (int run = 0; run < getRunCount(); run++) {
-      IdPageFilter filter = findFilter(findPage(run, sortKey));
-      if (filter == null || filter.findCandidate(sortKey, 0) >= 0) {
+    if (getRunCount() == 0) {
+      return true;
+    }
+    var runFilters = new IdPageFilter[getRunCount()];
+    for (int run = 0; run < runFilters.length; run++) {
+      PageCache.Handle handle = filters[findPage(run, sortKey)];
+      if (handle == null || !(handle.usePage() instanceof IdPageFilter filter)) {
+        return false;
+      }
+      runFilters[run] = filter;
+    }
+    // A hot key has about 20 runs, whose cache misses overlap only in a loop without branches.
+    int sum = 0;
+    for (IdPageFilter filter : runFilters) {
+      sum += filter.touchCandidate(sortKey);
+    }
+    CpuCache.consumeValue(sum);
+    for (IdPageFilter filter : runFilters) {
+      if (filter.findCandidate(sortKey, 0) >= 0) {
         return false;
       }
     }
     return true;
-  }
-
-  /** Reads the oldest filter's fields. Most keys have no other. See {@link CpuCache}. */
-  int touchFirstFilter() {
-    IdPageFilter filter = filters.length == 0 ? null : findFilter(0);
-    return filter == null ? 0 : filter.touchFields() + (int) firstKeys[0];
-  }
-
-  /** Reads the memory that {@link #excludes} needs. A hot key has about 20 runs. */
-  int touchCandidates(long sortKey) {
-    int sum = 0;
-    for (int run = 0; run < getRunCount(); run++) {
-      IdPageFilter filter = findFilter(findPage(run, sortKey));
-      sum += filter == null ? 0 : filter.touchCandidate(sortKey);
-    }
-    return sum;
-  }
-
-  private @Nullable IdPageFilter findFilter(int pageIndex) {
-    PageCache.Handle handle = filters[pageIndex];
-    return handle != null && handle.usePage() instanceof IdPageFilter filter ? filter : null;
   }
 
   /** Keeps the filter that a lookup of {@code sortKey} has used in the run at {@code runIndex}. */

@@ -225,10 +225,9 @@ final class PagedKeyState implements KeyState {
   @Override
   public int touchRequest(Request request, int depth) {
     return touchDelta(depth)
-        + (depth == 0 ? 0 : idReader.touchRuns(request, depth))
         + switch (depth) {
           case 0 -> 0;
-          case 1 -> layout.root().height();
+          case 1 -> idReader.touchRuns() + layout.root().height();
           case 2 -> ids.touchSlot(request.getIdHigh(), request.getIdLow());
           default -> (int) limits.estimateStateBytes(layout.root());
         };
