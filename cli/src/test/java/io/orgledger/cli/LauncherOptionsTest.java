@@ -19,6 +19,9 @@ final class LauncherOptionsTest {
   @ParameterizedTest
   @CsvSource({
     "-XX:ActiveProcessorCount=1, G1NewSizePercent, 5",
+    "-XX:ActiveProcessorCount=1, TieredStopAtLevel, 1",
+    "-XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=4, Tier4InvocationThreshold, 40000",
+    "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=4, Tier4InvocationThreshold, 5000",
     "-XX:ActiveProcessorCount=2, G1NewSizePercent, 25",
     "-XX:ActiveProcessorCount=2, MaxInlineLevel, 9",
     "-XX:ActiveProcessorCount=2 -XX:MaxInlineLevel=12, MaxInlineLevel, 12",
