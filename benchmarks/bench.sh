@@ -14,4 +14,6 @@ copy=$(mktemp -d "${PRELOAD_DIRECTORY%/}-run.XXXXXX")
 trap 'rm -rf "$copy"' EXIT
 # The emulator never changes a file of an earlier process.
 cp -al "$PRELOAD_DIRECTORY"/{store-*,preloaded.txt} "$copy"
+# A shared lock file would keep two runs from using one preload at the same time.
+rm -f "$copy"/store-*/lock
 "$launcher" bench "$@" --data-dir "$copy"
