@@ -92,6 +92,21 @@ class EventLoopTest {
   }
 
   @Test
+  void runsNetworkTaskAtOnceOnlyOnTheNetworkThread() throws Exception {
+    CompletableFuture<Boolean> ranAtOnce = new CompletableFuture<>();
+    CompletableFuture<Boolean> ranOnProtocolThread = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.runOnNetworkThread(() -> ranAtOnce.complete(true));
+          ranAtOnce.complete(false);
+        });
+    loop.runOnNetworkThread(() -> ranOnProtocolThread.complete(loop.isProtocolThread()));
+
+    assertThat(ranAtOnce.get()).isTrue();
+    assertThat(ranOnProtocolThread.get()).isTrue();
+  }
+
+  @Test
   void runsNoEventAfterOneHasThrown() throws Exception {
     List<String> events = new CopyOnWriteArrayList<>();
     IllegalStateException error = new IllegalStateException("violation");
