@@ -25,7 +25,7 @@ the protocol thread itself with one processor. With two, [only the store has its
 wake-up, and so do the sends of one loop turn.
 
 Netty empties its task queue before it polls, so a task that resubmits itself would starve I/O. The
-scheduler therefore runs one generation of tasks and continues from a zero-delay timer.
+scheduler therefore runs generations of tasks for [up to 500 µs](../../measurements/write-cpu.md#each-change-by-itself), and continues from a zero-delay timer.
 
 ## Start-up
 
