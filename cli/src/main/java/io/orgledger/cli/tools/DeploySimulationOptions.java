@@ -2,6 +2,7 @@ package io.orgledger.cli.tools;
 
 import io.orgledger.cli.Flags;
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.testkit.simulation.deploy.Deploy;
 import io.orgledger.testkit.simulation.deploy.FleetSettings;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation;
@@ -119,6 +120,9 @@ final class DeploySimulationOptions {
       description = "Let no replica attach to a commit stream, for comparison.")
   boolean rootsOnly;
 
+  @Option(names = "--no-history", description = "Save no change records, for comparison.")
+  boolean historyDisabled;
+
   @Option(
       names = "--zonal",
       description = "Spread the replicas over three zones, each with an s3-express zonal bucket.")
@@ -144,7 +148,8 @@ final class DeploySimulationOptions {
                     keysPerReplica,
                     writesPerReplicaSecond,
                     maxViewDelay,
-                    /* commitStreamEnabled= */ !rootsOnly));
+                    /* commitStreamEnabled= */ !rootsOnly,
+                    historyDisabled ? HistorySettings.DISABLED : HistorySettings.DEFAULT));
     int restarts =
         restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
     Flags.checkUsage(spec, restarts >= 0, "--restarts must not be negative, got " + restarts);

@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.ChangeBlock;
@@ -22,6 +23,11 @@ public final class ChangeBlocks {
   private static final int MAX_BLOCK_BYTES = 128 << 20;
 
   private ChangeBlocks() {}
+
+  /** Loads the native library, which would otherwise delay or fail the first commit. */
+  static void loadLibrary() {
+    Native.load();
+  }
 
   static ChangeBlock compressRecords(WireBuffer records) {
     byte[] output = new byte[(int) Zstd.compressBound(records.getLength())];

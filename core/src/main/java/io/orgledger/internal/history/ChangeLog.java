@@ -122,6 +122,7 @@ public final class ChangeLog {
       onStarted.run();
       return;
     }
+    ChangeBlocks.loadLibrary();
     IntervalListing.readLatestTime(
         scheduler,
         store,

@@ -229,6 +229,14 @@ public final class PagedStateStore implements StateStore {
 
   /** Sets which writes the states that are opened from now on capture for the change history. */
   public void setCaptureMode(Supplier<CapturedChange.Mode> captureMode) {
-    this.captureMode = captureMode;
+    // The feature level never falls, and each write would read it through all layers of the store.
+    CapturedChange.Mode[] knownMode = {CapturedChange.Mode.NONE};
+    this.captureMode =
+        () -> {
+          if (knownMode[0] == CapturedChange.Mode.NONE) {
+            knownMode[0] = captureMode.get();
+          }
+          return knownMode[0];
+        };
   }
 }

@@ -52,7 +52,7 @@ public final class ArchiveAudit {
     this.savedVersions = savedVersions;
   }
 
-  static boolean isHistoryName(String name) {
+  public static boolean isHistoryName(String name) {
     return name.startsWith(ObjectNames.INTERVAL_PREFIX)
         || name.startsWith(ObjectNames.HISTORY_PREFIX);
   }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.emulator.storage.AuditRecord;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.audit.ArchiveAudit;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.cluster.LocalEmulator;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuditCheck {
   /** The objects whose bodies the trail must have, for {@code store --audit-bodies}. */
-  public static final String BODY_PATTERN = ".*(heads|logs)/.*";
+  public static final String BODY_PATTERN = ".*(heads|logs|changes|history)/.*";
 
   private final Map<String, Found> logObjects = new HashMap<>();
   private final StoreAudit audit = new StoreAudit(logObjects);
@@ -74,7 +75,13 @@ public final class AuditCheck {
   }
 
   private void auditRegionalRecord(String name, AuditRecord record) {
-    boolean isLogObject = name.startsWith(ObjectNames.LOG_PREFIX);
+    boolean isArchiveObject = ArchiveAudit.isHistoryName(name);
+    // A trail without the archive's bodies still shows the other rules.
+    if (isArchiveObject
+        && (record.isDelete() ? !logObjects.containsKey(name) : record.body() == null)) {
+      return;
+    }
+    boolean isLogObject = isArchiveObject || name.startsWith(ObjectNames.LOG_PREFIX);
     if (record.isDelete()) {
       audit.auditDeletion(record.client(), name);
       logObjects.remove(name);

@@ -62,7 +62,8 @@ final class Fleet {
                     engine.state()),
                 ClusterSettings.DEFAULT.listInterval(),
                 fleetSettings.maxViewDelay())
-            .withDefaultStandby();
+            .withDefaultStandby()
+            .withHistory(fleetSettings.history());
     settings =
         fleetSettings.commitStreamEnabled() ? streamSettings : streamSettings.withoutAttachments();
     holders = new SimulatedReplica[fleetSettings.getKeyCount()];

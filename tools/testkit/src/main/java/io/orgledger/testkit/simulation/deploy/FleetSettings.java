@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import io.orgledger.internal.history.HistorySettings;
 import java.time.Duration;
 
 /**
@@ -13,7 +14,8 @@ public record FleetSettings(
     int keysPerReplica,
     int writesPerReplicaSecond,
     Duration maxViewDelay,
-    boolean commitStreamEnabled) {
+    boolean commitStreamEnabled,
+    HistorySettings history) {
   public static final int REFERENCE_KEYS_PER_REPLICA = 5000;
   public static final int REFERENCE_WRITES_PER_REPLICA_SECOND = 375;
 
@@ -30,6 +32,22 @@ public record FleetSettings(
           "expected at least 2 replicas, 1 to %d keys in total and a positive write rate, got %d replicas with %d keys and %d writes/s each"
               .formatted(MAX_KEY_COUNT, replicaCount, keysPerReplica, writesPerReplicaSecond));
     }
+  }
+
+  /** Creates the settings of a fleet without a change history. */
+  public FleetSettings(
+      int replicaCount,
+      int keysPerReplica,
+      int writesPerReplicaSecond,
+      Duration maxViewDelay,
+      boolean commitStreamEnabled) {
+    this(
+        replicaCount,
+        keysPerReplica,
+        writesPerReplicaSecond,
+        maxViewDelay,
+        commitStreamEnabled,
+        HistorySettings.DISABLED);
   }
 
   /** Creates the settings of a fleet with the commit stream, as in production. */
