@@ -22,12 +22,17 @@ final class ArchiveTask {
   /** The records that one computation handles, in about a millisecond. */
   static final int SLICE_BYTES = 256 << 10;
 
-  private static final int MAX_CONCURRENCY = 32;
+  /** For a read that somebody waits for. */
+  private static final int READ_CONCURRENCY = 32;
+
+  /** A burst of hundreds of requests would take the thread from the writes. */
+  private static final int MAINTENANCE_CONCURRENCY = 4;
 
   final Scheduler scheduler;
   final StoreClient store;
   private final Lifetime lifetime = new Lifetime();
   private final Consumer<Failure> onFailure;
+  private int defaultConcurrency = READ_CONCURRENCY;
 
   /**
    * Why an attempt has ended.
@@ -50,6 +55,13 @@ final class ArchiveTask {
     this.scheduler = scheduler;
     this.store = store.createScopedClient(lifetime::isActive);
     this.onFailure = onFailure;
+  }
+
+  static ArchiveTask createForMaintenance(
+      Scheduler scheduler, StoreClient store, Consumer<Failure> onFailure) {
+    var task = new ArchiveTask(scheduler, store, onFailure);
+    task.defaultConcurrency = MAINTENANCE_CONCURRENCY;
+    return task;
   }
 
   void fail(boolean isStale, String reason) {
@@ -107,7 +119,7 @@ final class ArchiveTask {
   /** Runs {@code action} for all {@code inputs}, some at a time. Outputs have the same order. */
   <I, O> void mapAll(
       List<I> inputs, BiConsumer<I, Consumer<O>> action, Callback<List<O>> callback) {
-    mapAll(inputs, MAX_CONCURRENCY, action, callback);
+    mapAll(inputs, defaultConcurrency, action, callback);
   }
 
   <I, O> void mapAll(

@@ -80,7 +80,9 @@ final class PartitionMaintainer {
     this.metrics = metrics;
     compactor = new PartitionCompactor(settings);
     stored = StoredManifest.ofAbsent(partition);
-    lastPassNanos = scheduler.getNanos();
+    // The partitions of a fleet that has started together must not ingest together.
+    lastPassNanos =
+        scheduler.getNanos() - scheduler.getRandom().nextLong(settings.ingestDelayNanos());
   }
 
   /** Returns whether {@code intervals} or the last manifest call for a pass. */
@@ -263,7 +265,7 @@ final class PartitionMaintainer {
     }
 
     private ArchiveTask createTask(Step step, Runnable onDamage) {
-      return new ArchiveTask(
+      return ArchiveTask.createForMaintenance(
           scheduler,
           store,
           failure -> {
