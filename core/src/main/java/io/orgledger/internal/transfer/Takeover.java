@@ -349,6 +349,11 @@ final class Takeover {
       if (stepNumber != expectedStepNumber) {
         return 0;
       } else if (!shouldStart.getAsBoolean()) {
+        if (isOfferAheadOfView()) {
+          activityNanos = scheduler.getNanos();
+          transitionTo(State.IDLE);
+          return 0;
+        }
         finish(null, router::route);
         return 0;
       }
@@ -371,6 +376,18 @@ final class Takeover {
       }
       return 1;
     };
+  }
+
+  /**
+   * In a mass failure the recoverer may know of a seal before this view does. The key's calls then
+   * arrive after its offer, and would wait for the repeated one.
+   */
+  private boolean isOfferAheadOfView() {
+    return state == State.DEFERRED
+        && unresolvedRound == 0
+        && offers.hasOffer(Offer::getHasRecords)
+        && !placement.isDraining()
+        && !placement.isTarget(key);
   }
 
   /** Notes that the hint's log probably holds the key, unless a prefetch would add nothing. */

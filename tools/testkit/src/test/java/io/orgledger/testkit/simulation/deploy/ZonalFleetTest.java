@@ -32,4 +32,19 @@ class ZonalFleetTest {
     assertThat(zone.writes().getFailedWriteCount()).isZero();
     assertThat(zone.writes().getAllWrites().countAbove(Duration.ofSeconds(5))).isZero();
   }
+
+  @Test
+  void keepsOffersThatArriveBeforeTheLastSealOfZone() {
+    var simulation =
+        new FleetSimulation(
+            1, new FleetSettings(36, 50, 40, Duration.ZERO), 1, /* hasZonalBuckets= */ true);
+    simulation.setSlowdown(0.1);
+    simulation.runSteadyLoad(Duration.ofSeconds(2));
+
+    Phase zone = simulation.runFault(Fault.ZONE);
+    simulation.finish();
+
+    assertThat(zone.sealCount()).isEqualTo(12);
+    assertThat(simulation.sumMetric("late_offers_total")).isZero();
+  }
 }
