@@ -85,6 +85,12 @@ final class BenchCommandTest {
     JsonNode report = JSON.readTree(result.out());
     assertThat(report.at("/faults/0/name").asText()).isEqualTo("zonal-outage");
     assertThat(report.at("/zonal_store/PUT").asInt()).isGreaterThan(50);
+    assertThat(
+            report
+                .path("replica_counters")
+                .path("orgledger_zonal_store_requests_total{method=\"PUT\"}")
+                .asInt())
+        .isPositive();
     assertThat(report.at("/store_by_directory").has("logs/slot.PUT")).isFalse();
   }
 

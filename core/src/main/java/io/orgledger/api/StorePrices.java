@@ -5,12 +5,6 @@ package io.orgledger.api;
  * computed.
  */
 public final class StorePrices {
-  /** The price of each gigabyte that is put into a zonal bucket, in dollars. */
-  public static final double ZONAL_DOLLARS_PER_UPLOADED_GB = 0.0032;
-
-  /** The price of each gigabyte that is read from a zonal bucket, in dollars. */
-  public static final double ZONAL_DOLLARS_PER_RETRIEVED_GB = 0.0006;
-
   private StorePrices() {}
 
   /**
@@ -26,6 +20,11 @@ public final class StorePrices {
   /** Like {@link #getDollarsPerMillion}, for a zonal bucket. */
   public static double getZonalDollarsPerMillion(String method) {
     return selectPrice(method, 1.13, 0.03);
+  }
+
+  /** Returns the dollars that a zonal bucket charges for the bytes of puts and of reads. */
+  public static double getZonalTransferDollars(long uploadedBytes, long retrievedBytes) {
+    return (0.0032 * uploadedBytes + 0.0006 * retrievedBytes) / (1L << 30);
   }
 
   private static double selectPrice(String method, double putPrice, double getPrice) {

@@ -96,7 +96,7 @@ public final class Bucket {
             new ZonalBucketPool(
                 stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
                 location.getZonalBuckets(),
-                shard -> openShard(loop, shard, new Metrics())),
+                shard -> openShard(loop, shard, metrics, "zonal_")),
             FeatureLevelStore.getLevel(stored.record()));
   }
 
@@ -195,11 +195,17 @@ public final class Bucket {
   }
 
   private HttpObjectStore openShard(EventLoop loop, StoreLocation.Shard shard, Metrics metrics) {
+    return openShard(loop, shard, metrics, /* metricPrefix= */ "");
+  }
+
+  private HttpObjectStore openShard(
+      EventLoop loop, StoreLocation.Shard shard, Metrics metrics, String metricPrefix) {
     return new HttpObjectStore(
         loop,
         S3Dialects.createDialect(location, shard, signer),
         location.getTrustedCertificates(),
-        metrics);
+        metrics,
+        metricPrefix);
   }
 
   private static void checkRegional(StoreLocation.Shard shard) {

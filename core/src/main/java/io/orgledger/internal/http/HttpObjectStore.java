@@ -69,6 +69,16 @@ public final class HttpObjectStore implements ObjectStore {
   /** {@code trustedCertificates} is a PEM file, or null for the JVM's trust store. */
   public HttpObjectStore(
       EventLoop loop, StoreDialect dialect, @Nullable Path trustedCertificates, Metrics metrics) {
+    this(loop, dialect, trustedCertificates, metrics, /* metricPrefix= */ "");
+  }
+
+  /** {@code metricPrefix} precedes the names of the counters. */
+  public HttpObjectStore(
+      EventLoop loop,
+      StoreDialect dialect,
+      @Nullable Path trustedCertificates,
+      Metrics metrics,
+      String metricPrefix) {
     this.loop = loop;
     this.dialect = dialect;
     context = loop.getStoreContext();
@@ -102,11 +112,13 @@ public final class HttpObjectStore implements ObjectStore {
     limiter = new RequestLimiter(task -> context.runOnContext(unused -> task.run()));
     for (Method method : Method.values()) {
       requestCounters.put(
-          method, metrics.getCounter("store_requests_total{method=\"" + method + "\"}"));
+          method,
+          metrics.getCounter(metricPrefix + "store_requests_total{method=\"" + method + "\"}"));
     }
-    failureCounter = metrics.getCounter("store_failures_total");
-    sentByteCounter = metrics.getCounter("store_bytes_total{direction=\"sent\"}");
-    receivedByteCounter = metrics.getCounter("store_bytes_total{direction=\"received\"}");
+    failureCounter = metrics.getCounter(metricPrefix + "store_failures_total");
+    sentByteCounter = metrics.getCounter(metricPrefix + "store_bytes_total{direction=\"sent\"}");
+    receivedByteCounter =
+        metrics.getCounter(metricPrefix + "store_bytes_total{direction=\"received\"}");
     context.runOnContext(unused -> dialect.start(new DialectTransport()));
   }
 

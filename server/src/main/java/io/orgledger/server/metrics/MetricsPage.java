@@ -63,10 +63,17 @@ public record MetricsPage(
 
   /** Returns the dollars that the store requests in {@code metrics} cost. */
   public static double computeStoreCost(Map<String, Long> metrics) {
-    double dollars = 0;
+    double dollars =
+        StorePrices.getZonalTransferDollars(
+            metrics.getOrDefault("zonal_store_bytes_total{direction=\"sent\"}", 0L),
+            metrics.getOrDefault("zonal_store_bytes_total{direction=\"received\"}", 0L));
     for (String method : BILLED_METHODS) {
       String series = "store_requests_total{" + formatLabel("method", method) + "}";
       dollars += metrics.getOrDefault(series, 0L) * StorePrices.getDollarsPerMillion(method) / 1e6;
+      dollars +=
+          metrics.getOrDefault("zonal_" + series, 0L)
+              * StorePrices.getZonalDollarsPerMillion(method)
+              / 1e6;
     }
     return dollars;
   }

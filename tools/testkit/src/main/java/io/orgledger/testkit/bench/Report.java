@@ -245,10 +245,9 @@ public final class Report {
   private double computeZonalMicrodollars(long toSecond) {
     Map<String, Long> counts = run.usage().getSums(Group.ZONAL_STORE, startSecond, toSecond);
     double microdollars =
-        (StorePrices.ZONAL_DOLLARS_PER_UPLOADED_GB * counts.getOrDefault("bytes_in", 0L)
-                + StorePrices.ZONAL_DOLLARS_PER_RETRIEVED_GB * counts.getOrDefault("bytes_out", 0L))
-            * 1e6
-            / (1L << 30);
+        1e6
+            * StorePrices.getZonalTransferDollars(
+                counts.getOrDefault("bytes_in", 0L), counts.getOrDefault("bytes_out", 0L));
     for (String kind : REQUEST_KINDS) {
       microdollars += StorePrices.getZonalDollarsPerMillion(kind) * counts.getOrDefault(kind, 0L);
     }

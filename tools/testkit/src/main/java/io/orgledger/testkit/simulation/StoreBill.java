@@ -74,7 +74,7 @@ public final class StoreBill {
   private void addZonalRequest(StoreRequest request) {
     double dollars =
         StorePrices.getZonalDollarsPerMillion(request.method().name()) / 1e6
-            + StorePrices.ZONAL_DOLLARS_PER_UPLOADED_GB * request.body().size() / 1e9;
+            + StorePrices.getZonalTransferDollars(request.body().size(), /* retrievedBytes= */ 0);
     dollarsByCause.merge(classifyRequest(request), dollars, Double::sum);
   }
 
