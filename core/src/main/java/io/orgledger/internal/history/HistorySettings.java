@@ -43,7 +43,7 @@ public record HistorySettings(
           2 << 20,
           8 << 20,
           48,
-          SECONDS.toNanos(60));
+          SECONDS.toNanos(80));
 
   public static final HistorySettings DISABLED =
       new HistorySettings(false, 0, 0, 0, 0, 0, 0, 0, 0, 0);

@@ -51,7 +51,8 @@ final class PartitionMaintainer {
   /** The sequence number of the last manifest that this replica has swept. */
   private long sweptSequence;
 
-  private long lastPassNanos;
+  private long delayStartNanos;
+  private boolean wasIdle;
 
   private enum Step {
     READ,
@@ -80,9 +81,13 @@ final class PartitionMaintainer {
     this.metrics = metrics;
     compactor = new PartitionCompactor(settings);
     stored = StoredManifest.ofAbsent(partition);
-    // The partitions of a fleet that has started together must not ingest together.
-    lastPassNanos =
-        scheduler.getNanos() - scheduler.getRandom().nextLong(settings.ingestDelayNanos());
+    startDelay();
+  }
+
+  /** The jitter keeps the partitions of a fleet from ingesting in the same second. */
+  private void startDelay() {
+    delayStartNanos =
+        scheduler.getNanos() - scheduler.getRandom().nextLong(settings.ingestDelayNanos() / 2);
   }
 
   /** Returns whether {@code intervals} or the last manifest call for a pass. */
@@ -91,11 +96,14 @@ final class PartitionMaintainer {
         intervals.stream()
             .filter(interval -> interval.getEndTime() > stored.manifest().getEndTime())
             .toList();
-    long delayNanos =
-        settings.ingestDelayNanos()
-            * (pending.stream().anyMatch(IntervalListing::hasContent) ? 1 : IDLE_DELAY_FACTOR);
+    boolean isIdle = pending.stream().noneMatch(IntervalListing::hasContent);
+    if (wasIdle && !isIdle) {
+      startDelay();
+    }
+    wasIdle = isIdle;
+    long delayNanos = settings.ingestDelayNanos() * (isIdle ? IDLE_DELAY_FACTOR : 1);
     return hasBacklog(intervals)
-        || scheduler.getNanos() - lastPassNanos >= delayNanos
+        || scheduler.getNanos() - delayStartNanos >= delayNanos
         || pending.size() >= MAX_PENDING_OBJECT_COUNT
         || stored.manifest().getPendingErasuresCount() > 0
         || intervals.stream()
@@ -118,7 +126,7 @@ final class PartitionMaintainer {
    * @param expiryMillis the epoch time from which the retention counts back, or 0 if unknown
    */
   void runPass(IntervalListing listing, long expiryMillis, Consumer<Boolean> callback) {
-    lastPassNanos = scheduler.getNanos();
+    startDelay();
     new Pass(listing, expiryMillis, callback).readManifest();
   }
 

@@ -322,9 +322,15 @@ class ArchiveScenarioTest {
 
   /** The cluster's erasure check searches all objects at the completion. */
   private void eraseKey(SimulatedReplica replica) {
+    scenario.store.addRule(
+        request -> request.isPut(HistoryNames.getManifestName(PARTITION)),
+        StoreFault.FAIL,
+        Duration.ZERO);
     scenario.saveWrite(
         replica,
         scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    scenario.world.runFor(Duration.ofSeconds(30));
+    scenario.store.heal();
     scenario.world.waitUntil(
         () -> scenario.cluster.getErasures().findPendingErasure(List.of(KEY)) == null,
         ARCHIVE_TIMEOUT);
