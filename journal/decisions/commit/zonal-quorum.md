@@ -44,6 +44,22 @@ And if B answers but C never got its copy, a reader cannot tell a saved write th
 So every remaining case needs a rollback of under 3 s and a fault of another bucket. `REACH_UNDETECTABLE_ROLLBACK` finds it in the model. Giving up a property closes it: three acceptances for each slot, which puts a failed bucket on every write's path,
 or three answers for each seal, which makes keys unavailable for as long as their zone is. Four buckets with quorums of three would close it too, but few regions have four zones with such buckets.
 
+## Figures
+
+`simulate --deploy N --zonal`, 375 writes/s for each replica, slots of 5 ms, and `s3-express` plus 1 ms to another zone. The simulator has no second core, so the first three columns use `--cpu-scale 0.1`, which is optimistic; the last has one reference core.
+Costs omit checkpoints, about $0.04. Times are in ms unless stated.
+
+| Figure | Target | 18 replicas | 60 replicas | 399 replicas | 18, one slow core |
+| --- | --- | --- | --- | --- | --- |
+| Write p50; p99 | p99 25 | 19; 28 | 19; 27 to 28 | 19; 28 | 28; 45 |
+| p99 with a bucket lost; 200 ms slow | 40 | 33; 33 | 33; 33 | | 55 |
+| Slowest write after the loss of a zone | 5 s | 2.1 s | 2.3 and 4.2 s | | 4.4 s |
+| Handoff p99; bracketed, in 4 restarts | 30 | 31; 48 | | | |
+| $ per million writes | 0.20 | 0.33 | 0.16 to 0.18 | 0.10 | 0.14 |
+
+The write p99 misses by 3 ms: a write waits up to 5 ms for its slot and 2 ms for the send lead, the third acceptance has a p99 of about 15 ms, and four network hops and their CPU time remain. The handoff waits for a regional head put.
+A small fleet pays for one stream in each zone. The regional stream of 60 replicas has 51 and 86 ms, at $0.065. With fixed slots of 5 ms, one slow core was saturated: p99 94 ms, and 12.8 s after the loss of a zone.
+
 ## What failed
 
 - **A bucket that joined a running stream.** Roots named no marker for it until their next commit, so the loss of another bucket in those 2 s left one answer that counted, and the log could never be sealed. Seed 162 found that. A stream now keeps the buckets that it began with.
@@ -52,4 +68,5 @@ or three answers for each seal, which makes keys unavailable for as long as thei
   Seed 411 found it after about 7,000 other seeds had passed. The markers of a grant that gets no append now stay for good.
 - **A scan that skipped a slot.** `SlotScan` took a segment as proof that the slots a window earlier were occupied, and assumed that the listing had shown them. A listing is no snapshot, and a union of three is even less one. The scan now lists again if it has skipped a slot.
   A regional stream had the same gap, but only with a listing of several pages.
+- **Offers in a mass failure** took the loss of a zone to 5.3 s: [offer-ahead-of-view](../../bugs/fixed/ownership/offer-ahead-of-view.md). The 4.2 s that remain in one seed are not analyzed.
 - **Two searches of the model** ran out of 6 GB: data loss with two slots, a window of 2 and a root commit; and a reader with two markers and two root commits. Each is split into searches that finish.
