@@ -26,6 +26,11 @@ public record StoredHead(Head head, String etag) {
     return new StoredHead(head, found.etag());
   }
 
+  /** Returns this head, once its key's creation marker is known to be stored. */
+  public StoredHead withMarker() {
+    return new StoredHead(head.toBuilder().setHasMarker(true).build(), etag);
+  }
+
   /** Returns whether {@code offer} is for the round of this head. */
   public boolean matchesOffer(Offer offer) {
     return offer.getKey().equals(head.getKey())

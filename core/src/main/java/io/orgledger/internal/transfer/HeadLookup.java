@@ -10,6 +10,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the head of one key for its takeover, and tells a key that has never existed from one whose
@@ -71,7 +72,7 @@ final class HeadLookup {
           if (largeHeadBytes > 0) {
             listener.onLargeHead(largeHeadBytes);
           } else if (result instanceof Found found) {
-            decodeHead(found);
+            decodeHead(found, marker, isCurrent);
           } else if (result instanceof Failed) {
             listener.onReadFailed(/* isLargeHead= */ false);
           } else if (wasListed) {
@@ -90,7 +91,7 @@ final class HeadLookup {
     Consumer<GetResult> onRead =
         result -> {
           if (result instanceof Found found) {
-            decodeHead(found);
+            decodeHead(found, /* marker= */ null, isCurrent);
           } else if (result instanceof Failed) {
             listener.onReadFailed(/* isLargeHead= */ true);
           } else {
@@ -122,12 +123,25 @@ final class HeadLookup {
     }
   }
 
-  private void decodeHead(Found found) {
-    reader.getMarkerReader().recordFoundHead();
+  private void decodeHead(
+      Found found, MarkerReader.@Nullable Read marker, BooleanSupplier isCurrent) {
+    StoredHead stored;
     try {
-      listener.onHeadFound(StoredHead.decode(key, found));
+      stored = StoredHead.decode(key, found);
     } catch (CorruptObjectException e) {
       listener.onCorruptHead(String.valueOf(e.getMessage()));
+      return;
+    }
+    if (reader.getMarkerReader().recordFoundHead(stored.head())
+        && marker != null
+        && marker.isStarted()) {
+      // A marker is never deleted, so this read replaces the one before the head put.
+      marker.awaitResult(
+          bindCallback(
+              isCurrent,
+              read -> listener.onHeadFound(read instanceof Found ? stored.withMarker() : stored)));
+    } else {
+      listener.onHeadFound(stored);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.orgledger.internal.transfer;
 
 import io.orgledger.internal.head.CreationMarkers;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
@@ -12,9 +13,17 @@ import org.jspecify.annotations.Nullable;
  * Reads creation markers for takeovers, which need one only if they find no head. New keys come in
  * bursts, so each absent key lets one later lookup read its marker beside its head. At most one
  * request for each absent key is therefore wasted.
+ *
+ * <p>The first takeover of an imported key needs the marker too. Such keys are mixed with others,
+ * so each lets several later lookups read early.
  */
 final class MarkerReader {
+  private static final int READS_PER_IMPORTED_KEY = 16;
+
   private final StoreClient store;
+
+  /** The further early reads that the latest imported key allows. */
+  private int importReadAllowance;
 
   /** The early reads that may start: one for each absent key since a head was last found. */
   private int earlyReadAllowance;
@@ -36,7 +45,7 @@ final class MarkerReader {
       this.shouldRetry = shouldRetry;
     }
 
-    /** Passes on the marker, after a read has found no head. */
+    /** Passes on the marker, after a read has found no head, or one that does not record it. */
     void awaitResult(Consumer<GetResult> newCallback) {
       callback = newCallback;
       if (isStarted) {
@@ -44,6 +53,10 @@ final class MarkerReader {
       } else {
         sendRequest();
       }
+    }
+
+    boolean isStarted() {
+      return isStarted;
     }
 
     private void sendRequest() {
@@ -73,11 +86,21 @@ final class MarkerReader {
     if (mayBeNew && earlyReadAllowance > 0) {
       earlyReadAllowance--;
       read.sendRequest();
+    } else if (mayBeNew && importReadAllowance > 0) {
+      importReadAllowance--;
+      read.sendRequest();
     }
     return read;
   }
 
-  void recordFoundHead() {
+  /** Returns whether the takeover of {@code head} needs its marker, as after an import. */
+  boolean recordFoundHead(Head head) {
     earlyReadAllowance = 0;
+    boolean needsMarker =
+        head.getLogId() == 0 && !head.getHasMarker() && CreationMarkers.isEnabled(store);
+    if (needsMarker) {
+      importReadAllowance = READS_PER_IMPORTED_KEY;
+    }
+    return needsMarker;
   }
 }
