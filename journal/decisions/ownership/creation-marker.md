@@ -18,6 +18,7 @@ A replica then created the key again, and listings omitted it. No log lists a ke
 | When is it read? | Always beside the head | One more GET in every takeover that no offer started |
 | | Only after an absent head | One more GET in the latency of every first write |
 | | Beside the head, once for each absent key since a head was last found | Chosen. An isolated new key waits for one more GET, and a burst for none |
+| | Also beside the head for the 16 lookups after an imported key | Added with [idle keys](idle-keys.md), where it took the first write's p99 from 212 to 178 ms |
 | How does a successor know that it exists? | A flag in each log record | Not built: it needs a second write after the marker, and a field in every delta |
 | | A flag in the head, from the next head put on | Chosen. A takeover of a head without it reads the marker, or puts it, before its own head: once in a key's life, after an import, an upgrade, or a crash before the first checkpoint |
 | What do listings use? | The markers alone | Omits older keys, and those of an interrupted import |

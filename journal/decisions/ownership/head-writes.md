@@ -10,7 +10,7 @@ meet one (calculated), so they set the bracketed p99. After a crash, every waiti
 The takeover runs the waiting writes on the replayed state at the new round, and the head put saves them ([rule 22](../../../docs/protocol.md#safety-rules)).
 Such a head equals a takeover, a commit and a checkpoint in one put, except that no log has the acquire yet. Three conditions follow:
 
-- **The ended round's log must list the key.** Otherwise a crash before the acquire leaves saved entries that no log lists. New and imported keys therefore still need a commit.
+- **The ended round's log must list the key.** Otherwise a crash before the acquire leaves saved entries that no log lists. New keys therefore still need a commit. For [idle and imported keys](idle-keys.md#the-first-write), the due index replaces the listing.
 - **The writes must not change the next due time.** The first design lacked this condition. A recoverer offers a key by the due time in its listing, so a timer that only the head has
   could fire a minute late. If a write changes it, the state is replayed again and the head gets no write.
 - **The round's feature level is fixed before the writes run.** The takeover may wait for a page in between, and a head of level 3 promises that its ids have rounds.

@@ -27,7 +27,7 @@ writes/s had no refusal. Their p99 was 138 and 145 ms, against 127 and 150 ms be
 
 ## Not built
 
-- **Releasing idle keys.** A released round stays in custody until another log acquires it (safety rule 9), so a release to nobody frees
+- **Releasing idle keys**, which was [built later](idle-keys.md). A released round stays in custody until another log acquires it (safety rule 9), so a release to nobody frees
   nothing. It needs a head that names no log, as after an import, and a check of that step in the model. It would remove the limit for keys without timers.
 - **Delaying loads in place of refusing them.** A state's size is unknown before its head is read, so the waiting loads could not be admitted by size.
 

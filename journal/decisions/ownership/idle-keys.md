@@ -49,3 +49,38 @@ close that, but only by waking keys that have nothing to do.
   An entry with a delay now has a second name, sorted by the delay's start.
 - **An unloaded state.** Under memory pressure the state was unloaded while the entry was saved. The release then left no head, the custody's offer brought the key back, and so on without end. Seed 1101 found it; the state is now pinned.
 - **Id expiry.** The expiry time is spread by up to 30 minutes from the takeover, so a key that was woken for it would have been released again first. The head now has the time. It also records when its ids were first buffered, which saves one of three wakes.
+- **The index's own heap.** With 250,000 idle keys for each of four replicas, the live heap was 136 MB against 74 MB with 5,000. A partition of 3,900 entries stays below the size for a checkpoint, and a buffered entry takes about 250 bytes.
+  A partition is now checkpointed once its logged writes are a sixteenth of it. A checkpoint at every full buffer would instead cost up to two puts for each scattered entry of a large partition (calculated).
+
+## Measurements
+
+`orgledger bench idle --replicas 4 --replica-heap 1g --shards 3` at 3456e220, which has no change history: two cores, 12,500 active keys and 2,500 writes/s for each replica, through the Java client, on `s3-standard`.
+Both columns ran at once on a 32-core machine, one time each. Keys are small and have no day of request ids, so a real first write also reads a filter. No write failed, and all totals and invoices were right.
+
+| Idle keys for each replica | 5,000 | 250,000 | Target |
+| --- | --- | --- | --- |
+| Drain: puts; seconds to retirement | 13,895; 4.9 | 13,939; 5.4 | 1.25 times |
+| Kill: puts; seconds to retirement | 17,758; 8.5 | 17,872; 9.0 | 1.25 times |
+| Live heap, MB, before the fix above | 74 | 136 | 1.25 times |
+| A moved key's first write in the drain: p99; maximum, ms | 89; 164 | 109; 482 | |
+| The same after the kill | 732; 835 | 671; 787 | |
+| First write p99, ms: released keys; imported keys | 113; 137 | 113; 139 | 200 |
+| Lateness p99 of 800 jobs over 10 s, ms | 3 | 2 | 2,000 |
+| Lateness p99 of 5,000 jobs on each replica at once, s | 23.8 | 23.8 | 60 |
+| Write p99, ms: steady; in that burst; in a scan of 2,000 keys/s | 77; 81; 99 | 71; 96; 112 | 200 |
+
+Three replicas on four shared cores, with 500 active keys and 200 writes/s each, one run each:
+
+| Build | Idle keys for each replica | Live heap, MB | First write p50; p99, ms: released keys | Imported keys |
+| --- | --- | --- | --- | --- |
+| Without history | 5,000 | 20 | 53; 114 | 72; 132 |
+| With history, and early checkpoints of the index | 50,000 | 22 | 103; 170 | 126; 212 |
+| And the creation marker of an imported key read beside its head | 5,000 | | 98; 165 | 105; 178 |
+
+With change history, a first write needs a commit after the head put: only a log's custody brings a change record from a head to the archive, and an entry could be weeks away.
+
+## Not built
+
+- **Owner reads from an idle head.** Such a read is linearizable without a takeover, so a scan would cost one get for each key, and no put. It needs a rule for when repeated reads should take the key over. Today a scanned key stays held for the idle timeout, and moves in a deploy meanwhile.
+- **Entries for the request ids of imported keys.** They would need a due marker for each key of a restore, and would wake all of them two days later.
+- **Idle paused keys.** Only a holder or an import's marker reports a pause.
