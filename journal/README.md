@@ -100,7 +100,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [deleted-head](decisions/ownership/deleted-head.md) | A deleted head is an error, not a new key | Superseded by [creation-marker](decisions/ownership/creation-marker.md) once all keys are marked |
 | [deploy-latency](decisions/ownership/deploy-latency.md) | The pace of moves on one-core machines | Current |
 | [head-writes](decisions/ownership/head-writes.md) | The takeover's head put saves the waiting writes | Current |
-| [quick-deploy-routing](decisions/ownership/quick-deploy-routing.md) | First attempts skip members that cannot hold the key | Current |
+| [quick-deploy-routing](decisions/ownership/quick-deploy-routing.md) | First attempts skip members that cannot hold the key | Extended by [deploy-tail](decisions/ownership/deploy-tail.md) |
+| [deploy-tail](decisions/ownership/deploy-tail.md) | The slowest writes of a quick deploy, traced; prefetches after a kill | Current |
 | [fleet-restart](decisions/ownership/fleet-restart.md) | A restart of the whole fleet | Current |
 | [graceful-stop](decisions/ownership/graceful-stop.md) | A stop that fails no HTTP request | Current |
 | [handoff](decisions/ownership/handoff.md) | CPU, not the protocol, limits a handoff on one core | Its pacing is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |

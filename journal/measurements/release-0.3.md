@@ -34,10 +34,10 @@ Alternately, in this order, with the benchmark of 898597de in both builds. Each 
 | Kill, first second, p50 | 211 | 98 | 224 | 89 | 228 | 101 |
 | Kill, first second, p99 | 664 | 311 | 627 | 287 | 725 | 338 |
 
-- **The handoff p99 misses 100 ms by two parts.** The deploy raises the p99 of unmoved keys from 80 to 97, and bracketed writes add 24. Over 40% of the bracketed writes are blocked by a release, and wait for its commit and the head put.
+- **The handoff p99 misses 100 ms by two parts.** The deploy raises the p99 of unmoved keys from 80 to 97, and bracketed writes add 24. About 7% of the bracketed writes are blocked by a move; see [the trace](../decisions/ownership/deploy-tail.md).
 - **The worst seconds follow the 16th restart**, when every replica is a joiner: the p99 is 120 to 200 there, and mostly under 100 before.
 - **These deploys measure drains.** They had at most 88 join moves, against 276,000 or more drain moves. A slower deploy, in which joins finish, was not run.
-- **Heap, CPU and the slowest write did not improve.** The heap is 35 to 82 MB larger. The slowest writes were not traced; [one cause](../bugs/open/write-waits-at-target.md) shows in the simulator.
+- **Heap, CPU and the slowest write did not improve.** The heap is 35 to 82 MB larger. The slowest writes were not traced; [one cause](../bugs/fixed/ownership/write-waits-at-target.md) shows in the simulator.
 - The store's own thread (34ef1475) and the routing change are both new in this comparison, so neither has its own figure here.
 
 ## 20,000 fresh simulator seeds

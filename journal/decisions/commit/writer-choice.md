@@ -54,7 +54,7 @@ Twenty simulated restarts of 16 replicas then cause no fallback, 9 root commits 
 
 Real processes reach 75 to 89 ms for the first seven restarts, and **miss the target later**, with 130 to 240 ms. Their p50 rises too, as requests take more hops through young JVMs.
 In a traced deploy of four replicas on four cores, the commit path had a p99 of 103 ms and the clients 195 ms. I had suspected the collector, but the young pauses of a restarted replica took 20 to 40 ms every 7 s, too rarely for a p99.
-The single writes of over a second that the simulator shows [wait outside the commit path](../../bugs/open/write-waits-at-target.md).
+The single writes of over a second that the simulator shows [wait outside the commit path](../../bugs/fixed/ownership/write-waits-at-target.md).
 
 Open: a new stream opens on the first joined member in rendezvous order. Late in a deploy that one has twice its share of keys and drains soon, and its core can saturate for the 3 s until its holders move on.
 A member that restarted a minute ago would be the best writer.

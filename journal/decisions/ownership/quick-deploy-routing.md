@@ -36,6 +36,8 @@ The median joiner's core fell from about 75% to 50% busy. **The simulated p99 di
 
 ## Open
 
+The rule and the permits continue in [deploy-tail.md](deploy-tail.md).
+
 With 16 restarts and the same seed, nearly all writes over 200 ms came from one event. A writer drained, and the new stream opened on the first member in rendezvous order.
 That member had restarted first, held twice its share of the keys, and was slow for 3 s. A member with a busy core should probably refuse to open a stream.
 
