@@ -48,6 +48,7 @@ close that, but only by waking keys that have nothing to do.
 - **Delays.** A holder restarts a relative timer after a backward step of the clocks. I first kept such keys held for a day. That passed 200 seeds because every timer of the simulator is relative, so no seed woke a key at all.
   An entry with a delay now has a second name, sorted by the delay's start.
 - **An unloaded state.** Under memory pressure the state was unloaded while the entry was saved. The release then left no head, the custody's offer brought the key back, and so on without end. Seed 1101 found it; the state is now pinned.
+- **An unrecorded sweep.** The last sweep of an erasure is not recorded if the state is unloaded, which left it to a next holder that an idle key may never get. The store audit found this in seed 70078. Such a key now repeats the sweep, with its state pinned.
 - **Id expiry.** The expiry time is spread by up to 30 minutes from the takeover, so a key that was woken for it would have been released again first. The head now has the time. It also records when its ids were first buffered, which saves one of three wakes.
 - **The index's own heap.** With 250,000 idle keys for each of four replicas, the live heap was 136 MB against 74 MB with 5,000. A partition of 3,900 entries stays below the size for a checkpoint, and a buffered entry takes about 250 bytes.
   A partition is now checkpointed once its logged writes are a sixteenth of it. A checkpoint at every full buffer would instead cost up to two puts for each scattered entry of a large partition (calculated).

@@ -175,6 +175,7 @@ final class Eraser {
         && state != null
         && !held.isReleaseRequested()) {
       state.recordLastSweep(sweep.version());
+      held.setStatePinned(false);
       checkpointer.forceCheckpoint(held);
     }
   }

@@ -203,7 +203,7 @@ public final class HeldKey {
     }
   }
 
-  /** Sets whether the state must stay loaded, for the head that follows the key's release. */
+  /** Sets whether the state must stay loaded, for a step before the key becomes idle. */
   public void setStatePinned(boolean isPinned) {
     isStatePinned = isPinned;
   }

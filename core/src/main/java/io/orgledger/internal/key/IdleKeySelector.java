@@ -140,6 +140,11 @@ public final class IdleKeySelector {
   private @Nullable IdleMark createMark(HeldKey held) {
     KeyState state = held.getListing().getState();
     long nowMillis = timers.getLatestMillis();
+    if (state != null && !eraser.hasWork(held)) {
+      // A sweep that has ended while the state was unloaded is not recorded, and must be repeated.
+      eraser.addKey(held, state);
+      held.setStatePinned(eraser.hasWork(held));
+    }
     if (state == null
         || hasWork(held, nowMillis)
         || state.hasMerges()

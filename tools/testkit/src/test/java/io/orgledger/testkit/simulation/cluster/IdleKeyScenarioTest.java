@@ -18,11 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key without requests has no holder, and the due index gets it one for its later work. */
+@Tag("slow")
 class IdleKeyScenarioTest {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration JOB_DELAY = Duration.ofSeconds(40);
@@ -243,6 +245,24 @@ class IdleKeyScenarioTest {
     assertThat(scenario.getHead().hasIdle()).isTrue();
     assertThat(scenario.getHead().getSnapshot().getCompletedErasure().getSweptVersion())
         .isEqualTo(2);
+  }
+
+  @Test
+  void repeatsSweepThatEndedWhileStateWasUnloaded() {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    var engine =
+        new EngineSettings(
+            defaults.log(), defaults.ownership().withMaxMemoryBytes(1), defaults.state());
+    Scenario small =
+        new Scenario(
+            new ClusterSettings(engine, ClusterSettings.DEFAULT.listInterval(), Duration.ZERO));
+    SimulatedReplica replica = small.startReplica("a");
+    small.saveWrites(replica, 1);
+    small.saveWrite(replica, small.cluster.createWrite(KEY, Kind.ERASE, 0, 0, true));
+
+    small.world.waitUntil(() -> small.getHead().hasIdle(), Duration.ofHours(1));
+
+    assertThat(small.getHead().getSnapshot().getCompletedErasure().getSweptVersion()).isEqualTo(2);
   }
 
   @Test
