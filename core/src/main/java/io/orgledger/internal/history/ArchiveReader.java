@@ -1,9 +1,12 @@
 package io.orgledger.internal.history;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Reads change records from the store alone, on a protocol thread. It needs no replica and no
@@ -40,6 +43,7 @@ public final class ArchiveReader {
     }
     startAttempt(
         HistoryNames.getPartition(latest.key()),
+        manifest -> latest.time() > manifest.getEndTime(),
         1,
         (task, listing, stored) ->
             new KeyRead(task, latest, range, maxBytes, listing, stored, callback).start(),
@@ -59,29 +63,42 @@ public final class ArchiveReader {
       Consumer<ArchiveResult> callback) {
     startAttempt(
         partition,
+        manifest -> PartitionRead.findWindowEnd(manifest, cursor) >= manifest.getEndTime(),
         1,
         (task, listing, stored) ->
             new PartitionRead(task, cursor, maxTime, maxBytes, listing, stored, callback).start(),
         callback);
   }
 
+  /** Lists the interval objects only if the manifest satisfies {@code needsIntervals}. */
   private void startAttempt(
-      int partition, int attemptNumber, Attempt attempt, Consumer<ArchiveResult> callback) {
+      int partition,
+      Predicate<HistoryManifest> needsIntervals,
+      int attemptNumber,
+      Attempt attempt,
+      Consumer<ArchiveResult> callback) {
     var task =
         new ArchiveTask(
             scheduler,
             store,
             failure -> {
               if (failure.isStale() && attemptNumber < MAX_ATTEMPT_COUNT) {
-                startAttempt(partition, attemptNumber + 1, attempt, callback);
+                startAttempt(partition, needsIntervals, attemptNumber + 1, attempt, callback);
               } else {
                 callback.accept(new ArchiveResult.Corrupt(failure.reason()));
               }
             });
-    IntervalListing.load(
-        task.store,
-        listing ->
-            StoredManifest.ofAbsent(partition)
-                .reload(task, stored -> attempt.start(task, listing, stored)));
+    StoredManifest.ofAbsent(partition)
+        .reload(
+            task,
+            first -> {
+              if (needsIntervals.test(first.manifest())) {
+                IntervalListing.load(
+                    task.store,
+                    listing -> first.reload(task, stored -> attempt.start(task, listing, stored)));
+              } else {
+                attempt.start(task, new IntervalListing(List.of(), Set.of(), 0), first);
+              }
+            });
   }
 }

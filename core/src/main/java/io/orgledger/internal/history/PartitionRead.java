@@ -53,7 +53,7 @@ final class PartitionRead {
     }
     boolean isResumed = cursor.windowEndTime() > cursor.time();
     long maxEndTime =
-        isResumed ? cursor.windowEndTime() : Math.min(maxTime, findWindowEnd(afterTime));
+        isResumed ? cursor.windowEndTime() : Math.min(maxTime, findWindowEnd(manifest, cursor));
     var range =
         new PartitionTail.Range(
             Math.max(afterTime, manifest.getEndTime()),
@@ -74,10 +74,14 @@ final class PartitionRead {
         });
   }
 
-  private long findWindowEnd(long afterTime) {
+  /** Returns the end of the cursor's window, or else of the next run, or else the latest time. */
+  static long findWindowEnd(HistoryManifest manifest, PartitionCursor cursor) {
+    if (cursor.windowEndTime() > cursor.time()) {
+      return cursor.windowEndTime();
+    }
     return manifest.getRunsList().stream()
         .mapToLong(ChangeRun::getEndTime)
-        .filter(endTime -> endTime > afterTime)
+        .filter(endTime -> endTime > cursor.time())
         .findFirst()
         .orElse(Long.MAX_VALUE);
   }
