@@ -15,6 +15,7 @@ A write waits for its holder's next send, for the send's lead before the tick, a
 | 5; 1; after 3 ms | 12.6 | 19.4 | Not built: the hop to the writer has a p99 of 1.1 to 2.5 ms, and a missed tick costs 5 |
 | 4; 1; after 3 ms | 12.1 | 18.2 | Not built: $0.03 more at 6,000 writes/s in a stream |
 | 5; 2; the writer's own bucket lost | 18.4 | 25.6 | |
+| 5; 2; puts of 20/50 ms | 29.8 | 40.7 | Measured once, with two replicas on four shared cores: 32.1 and 51.2 |
 
 ## Measurements
 
