@@ -4,6 +4,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
@@ -147,20 +148,43 @@ class IdleKeyScenarioTest {
     waitForJob();
   }
 
-  /** Some of these writes arrive after the request of the release, and before its commit. */
+  /** The write arrives after the request of the release, which waits for another key's commit. */
   @Test
   void firesJobThatIsSetDuringRelease() {
-    for (int delayMillis = 0; delayMillis <= 150; delayMillis += 5) {
-      Scenario run = new Scenario(ClusterSettings.DEFAULT.withIdleTimeout(Duration.ofMillis(200)));
-      SimulatedReplica replica = run.startReplica("a");
-      run.saveWrites(replica, 1);
-      run.waitUntil(() -> !run.audit.getDueEntries().isEmpty());
-      run.world.runFor(Duration.ofMillis(delayMillis));
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.startReplica("b");
+    List<String> keys =
+        Scenario.findKeys("a", "b")
+            .filter(
+                key ->
+                    holder
+                        .getEngine()
+                        .getView()
+                        .findTarget(Text.computeHash(DueIndex.getIndexKey(key)))
+                        .name()
+                        .equals("b"))
+            .limit(2)
+            .toList();
+    String key = keys.get(0);
+    scenario.saveWrite(holder, scenario.createWrite(key));
+    String indexHeadName = ObjectNames.getHeadName(DueIndex.getIndexKey(key));
+    HeldRequest indexCreation = scenario.store.holdNext(request -> request.isGet(indexHeadName));
+    scenario.waitUntil(indexCreation::isCaptured);
+    HeldRequest commit = scenario.store.holdNext(Scenario.matchCommits(holder));
+    scenario.injectFault(Scenario.matchCommits(holder), Integer.MAX_VALUE, StoreFault.TIME_OUT);
+    cluster.submitWrite(holder, scenario.createWrite(keys.get(1)), TIMEOUT);
+    scenario.waitUntil(commit::isCaptured);
+    indexCreation.release();
+    scenario.world.runFor(Duration.ofMillis(400));
 
-      run.saveWrite(replica, run.cluster.createWrite(KEY, Kind.SET_TIMER, 0, 2_000, true));
+    Call write = cluster.submitWrite(holder, createTimer(key, Duration.ofSeconds(3)), TIMEOUT);
+    scenario.world.runFor(Duration.ofMillis(10));
+    scenario.store.heal();
+    commit.release();
 
-      run.waitUntil(() -> run.audit.getSavedDueMillis(KEY) == 0);
-    }
+    assertThat(scenario.waitForResponse(write).getResponse().getRound()).isEqualTo(1);
+    scenario.waitUntil(() -> scenario.audit.getSavedVersion(key) == 3);
+    assertThat(scenario.audit.getHead(key).getRound()).isEqualTo(2);
   }
 
   /** Such a write needs a commit, since only a log's listing would get the key another holder. */
