@@ -90,7 +90,7 @@ public final class AdmissionController {
     isMemoryFull = true;
   }
 
-  /** A relayed call {@code isAdmitted} by its first replica, so a relay refuses nothing more. */
+  /** A call that {@code isAdmitted} already is counted, and never refused. */
   boolean tryQueueForPeer(Call call, long logId, boolean usesLane, boolean isAdmitted) {
     Map<Long, QueueLimit> queuesByLogId = usesLane && call.heavy ? lanesByLogId : peersByLogId;
     QueueLimit peer = queuesByLogId.get(logId);

@@ -141,6 +141,11 @@ final class BulkLanes {
     }
   }
 
+  boolean isWindowFull(long logId) {
+    Lane lane = lanesByLogId.get(logId);
+    return lane != null && lane.isWindowFull();
+  }
+
   void onReceipt(long logId, long receivedCount) {
     Lane lane = lanesByLogId.get(logId);
     if (lane != null) {

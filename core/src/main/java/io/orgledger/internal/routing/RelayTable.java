@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hot keys of the view, and their relays. In a large fleet each link has too few forwards of a
- * key to combine them, so the first attempts go through the members that rank next for the key
+ * key to combine them, so they go through the members that rank next for the key
  * (journal/decisions/ownership/hot-keys.md).
  */
 final class RelayTable {
@@ -28,6 +28,9 @@ final class RelayTable {
   private static final long PACING_NANOS_PER_LINK = MICROSECONDS.toNanos(2500);
 
   private static final long MAX_PACING_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Overrides that maximum, since more packets would saturate the holder. */
+  private static final long MIN_PACING_NANOS_PER_LINK = MICROSECONDS.toNanos(1500);
 
   private final Scheduler scheduler;
   private final Membership membership;
@@ -66,12 +69,19 @@ final class RelayTable {
         if (member.state() != Member.State.RETIRED) {
           Entry entry = entriesByKeyHash.computeIfAbsent(key.keyHash(), unused -> new Entry());
           entry.relayCount = Math.max(entry.relayCount, key.relayCount());
-          int linkCount = isFleetSmall() ? view.getCandidates().size() - 1 : entry.relayCount;
-          entry.pacingNanos = Math.min(MAX_PACING_NANOS, linkCount * PACING_NANOS_PER_LINK);
+          entry.pacingNanos = computePacingNanos(entry.relayCount);
           entry.relayedUntilNanos = scheduler.getNanos();
         }
       }
     }
+  }
+
+  private long computePacingNanos(int relayCount) {
+    int peerCount = view.getCandidates().size() - 1;
+    int linkCount = isFleetSmall() ? peerCount : Math.min(relayCount, peerCount);
+    return Math.max(
+        linkCount * MIN_PACING_NANOS_PER_LINK,
+        Math.min(MAX_PACING_NANOS, linkCount * PACING_NANOS_PER_LINK));
   }
 
   /** Returns whether pacing every link saves as many packets as relays would. */
@@ -84,7 +94,7 @@ final class RelayTable {
     return entriesByKeyHash.isEmpty() ? null : entriesByKeyHash.get(keyHash);
   }
 
-  /** Returns the relay for a first attempt on its way to {@code route}, or null for none. */
+  /** Returns the relay for an attempt on its way to {@code route}, or null for none. */
   @Nullable Member selectRelay(long keyHash, Member route, long localLogId) {
     Entry entry = findHotKey(keyHash);
     long nowNanos = scheduler.getEventNanos();

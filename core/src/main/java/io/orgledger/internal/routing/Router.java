@@ -308,15 +308,26 @@ public final class Router {
     } else if (preferred == null || call.hopCount >= MAX_HOPS) {
       postponeCall(call);
     } else {
-      boolean isFirstAttempt = call.attempt == 0 && call.hopCount == 0;
-      Member relay =
-          isFirstAttempt ? relays.selectRelay(call.keyHash, preferred, getLogId()) : null;
+      Member relay = selectRelay(call, preferred);
       if (relay != null && tryForward(call, relay.logId(), Hop.RELAY)) {
         relayedCount.increment();
       } else {
         forwardCall(call, preferred.logId(), false);
       }
     }
+  }
+
+  /**
+   * An overdue attempt is resent through another relay, since direct resends from every replica
+   * would keep a slow holder slow. One that was lost or returned is resent directly.
+   */
+  private @Nullable Member selectRelay(Call call, Member destination) {
+    boolean mayRelay =
+        call.hopCount == 0
+            && (call.attempt == 0
+                || scheduler.getEventNanos() - call.sentNanos > CallSweeper.UNRESPONSIVE_NANOS);
+    Member relay = mayRelay ? relays.selectRelay(call.keyHash, destination, getLogId()) : null;
+    return relay != null && relay.logId() != call.targetLogId ? relay : null;
   }
 
   /** Returns whether a peer has sent the first attempt of a hot key that is placed elsewhere. */
@@ -384,7 +395,9 @@ public final class Router {
     // Release 0.2.0 sends no receipts.
     boolean usesLane =
         hotKey != null || (call.heavy && featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3));
-    if (!admission.tryQueueForPeer(call, logId, usesLane, hotKey != null && isRelaying(call))) {
+    // A relay refuses only for a holder that has stopped taking its forwards, not for its own load.
+    boolean isAdmitted = hotKey != null && !lanes.isWindowFull(logId) && isRelaying(call);
+    if (!admission.tryQueueForPeer(call, logId, usesLane, isAdmitted)) {
       return false;
     }
     if (call.forwardId == 0) {
