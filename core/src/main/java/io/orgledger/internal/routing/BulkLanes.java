@@ -19,25 +19,30 @@ import org.jspecify.annotations.Nullable;
  * hot key's forwards keep a minimum time between their packets.
  */
 final class BulkLanes {
-  /** A peer on a reference core handles this in about 15 ms. */
-  private static final int WINDOW_CALL_COUNT = 256;
-
-  /** A large input counts as one more call for each such amount, so a window has 1 MB. */
+  /** A large input counts as one more call for each such amount, so 256 are 1 MB. */
   private static final int BYTES_PER_CALL = 4 << 10;
 
-  /** The sender asks for a receipt after each half, so the link does not idle while it waits. */
-  private static final int RECEIPT_CALL_COUNT = WINDOW_CALL_COUNT / 2;
-
-  /** Reopens a window whose receipts are lost. */
-  private static final long RECEIPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  /** Reopens a window whose receipts are lost unnoticed. A shorter time would feed an overload. */
+  private static final long RECEIPT_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
 
   private final Scheduler scheduler;
   private final PeerOutbox outbox;
   private final Consumer<Call> sender;
   private final Map<Long, Lane> lanesByLogId = new HashMap<>();
 
+  /**
+   * The limits of one key's forwards on a link.
+   *
+   * @param pacingNanos the minimum time between two packets
+   * @param windowCount the most calls without a receipt
+   */
+  record Limits(long pacingNanos, int windowCount) {
+    /** A peer on a reference core handles this window in about 15 ms. */
+    static final Limits HEAVY_KEY = new Limits(0, 256);
+  }
+
   /** A call that is routed again leaves its item behind. */
-  private record Item(Call call, int attempt, long pacingNanos) {
+  private record Item(Call call, int attempt, Limits limits) {
     boolean isCurrent() {
       return call.location == Location.QUEUED && call.attempt == attempt;
     }
@@ -52,6 +57,9 @@ final class BulkLanes {
     long requestedCount;
     long receivedCount;
 
+    /** That of the latest call. A receipt follows each half, so the link does not idle. */
+    int windowCount = Limits.HEAVY_KEY.windowCount();
+
     long lastSendNanos;
     Scheduler.@Nullable Cancellable timer;
     long timerNanos;
@@ -62,7 +70,7 @@ final class BulkLanes {
     }
 
     boolean isWindowFull() {
-      return sentCount - receivedCount >= WINDOW_CALL_COUNT;
+      return sentCount - receivedCount >= windowCount;
     }
 
     /** Sends the items that are due, and sets the timer for the rest. */
@@ -74,14 +82,16 @@ final class BulkLanes {
       Item first = items.peek();
       if (first != null
           && (skipsPacing
-              || items.size() >= RECEIPT_CALL_COUNT
+              || items.size() >= windowCount / 2
               || nowNanos == lastSendNanos
-              || nowNanos - lastSendNanos >= first.pacingNanos())) {
+              || nowNanos - lastSendNanos >= first.limits().pacingNanos())) {
         sendItems(nowNanos);
       }
       first = items.peek();
       if (first != null) {
-        setTimer(lastSendNanos + (isWindowFull() ? RECEIPT_TIMEOUT_NANOS : first.pacingNanos()));
+        setTimer(
+            lastSendNanos
+                + (isWindowFull() ? RECEIPT_TIMEOUT_NANOS : first.limits().pacingNanos()));
       }
     }
 
@@ -93,10 +103,15 @@ final class BulkLanes {
           lastSendNanos = nowNanos;
           sentCount += 1 + item.call().request.getInput().size() / BYTES_PER_CALL;
         }
-        if (sentCount - requestedCount >= RECEIPT_CALL_COUNT) {
-          requestedCount = sentCount;
-          outbox.getMessage(logId, 0).setReceiptRequest(sentCount);
-        }
+        requestReceiptIfDue();
+      }
+    }
+
+    /** Also due without a send, if the window has shrunk. */
+    void requestReceiptIfDue() {
+      if (sentCount - requestedCount >= windowCount / 2) {
+        requestedCount = sentCount;
+        outbox.getMessage(logId, 0).setReceiptRequest(sentCount);
       }
     }
 
@@ -125,11 +140,13 @@ final class BulkLanes {
     this.sender = sender;
   }
 
-  /** Sends {@code call} to its target, at least {@code pacingNanos} after the previous packet. */
-  void addCall(Call call, long pacingNanos) {
+  /** Sends {@code call} to its target as soon as {@code limits} allow. */
+  void addCall(Call call, Limits limits) {
     call.location = Location.QUEUED;
     Lane lane = lanesByLogId.computeIfAbsent(call.targetLogId, Lane::new);
-    lane.items.add(new Item(call, call.attempt, pacingNanos));
+    lane.items.add(new Item(call, call.attempt, limits));
+    lane.windowCount = limits.windowCount();
+    lane.requestReceiptIfDue();
     lane.advance(/* skipsPacing= */ false);
   }
 
@@ -152,6 +169,11 @@ final class BulkLanes {
       lane.receivedCount = Math.max(lane.receivedCount, Math.min(lane.sentCount, receivedCount));
       lane.advance(/* skipsPacing= */ false);
     }
+  }
+
+  /** Reopens the window, since its receipts may be among the lost messages. */
+  void onMessagesLost(long logId) {
+    onReceipt(logId, Long.MAX_VALUE);
   }
 
   /** Forgets the lanes of ended logs, whose calls the router has routed again. */

@@ -32,6 +32,11 @@ final class RelayTable {
   /** Overrides that maximum, since more packets would saturate the holder. */
   private static final long MIN_PACING_NANOS_PER_LINK = MICROSECONDS.toNanos(1500);
 
+  /** Of all links together, so that an excess waits where queue limits can refuse it. */
+  private static final int TOTAL_WINDOW_COUNT = 2048;
+
+  private static final int MIN_WINDOW_COUNT = 48;
+
   private final Scheduler scheduler;
   private final Membership membership;
   private final Map<Long, Entry> entriesByKeyHash = new HashMap<>();
@@ -44,13 +49,12 @@ final class RelayTable {
   /** One hot key. */
   static final class Entry {
     private int relayCount;
-    private long pacingNanos;
+    private BulkLanes.Limits limits = BulkLanes.Limits.HEAVY_KEY;
     private long relayedUntilNanos;
     private @Nullable List<Member> relays;
 
-    /** Returns the minimum time between two packets with this key's forwards on one link. */
-    long getPacingNanos() {
-      return pacingNanos;
+    BulkLanes.Limits getLimits() {
+      return limits;
     }
   }
 
@@ -69,19 +73,22 @@ final class RelayTable {
         if (member.state() != Member.State.RETIRED) {
           Entry entry = entriesByKeyHash.computeIfAbsent(key.keyHash(), unused -> new Entry());
           entry.relayCount = Math.max(entry.relayCount, key.relayCount());
-          entry.pacingNanos = computePacingNanos(entry.relayCount);
+          entry.limits = computeLimits(entry.relayCount);
           entry.relayedUntilNanos = scheduler.getNanos();
         }
       }
     }
   }
 
-  private long computePacingNanos(int relayCount) {
+  private BulkLanes.Limits computeLimits(int relayCount) {
     int peerCount = view.getCandidates().size() - 1;
     int linkCount = isFleetSmall() ? peerCount : Math.min(relayCount, peerCount);
-    return Math.max(
-        linkCount * MIN_PACING_NANOS_PER_LINK,
-        Math.min(MAX_PACING_NANOS, linkCount * PACING_NANOS_PER_LINK));
+    long pacingNanos =
+        Math.max(
+            linkCount * MIN_PACING_NANOS_PER_LINK,
+            Math.min(MAX_PACING_NANOS, linkCount * PACING_NANOS_PER_LINK));
+    return new BulkLanes.Limits(
+        pacingNanos, Math.max(MIN_WINDOW_COUNT, TOTAL_WINDOW_COUNT / Math.max(1, linkCount)));
   }
 
   /** Returns whether pacing every link saves as many packets as relays would. */

@@ -182,6 +182,7 @@ public final class Router {
       membership.reportUnresponsive(logId);
     }
     calls.forEach(this::delayCall);
+    lanes.onMessagesLost(logId);
   }
 
   /** Answers the pending writes to held keys whose input exceeds {@code maxInputBytes}. */
@@ -408,7 +409,7 @@ public final class Router {
     call.targetLogId = logId;
     call.routedNanos = scheduler.getEventNanos();
     if (usesLane) {
-      lanes.addCall(call, hotKey == null ? 0 : hotKey.getPacingNanos());
+      lanes.addCall(call, hotKey == null ? BulkLanes.Limits.HEAVY_KEY : hotKey.getLimits());
     } else {
       sendForward(call);
       lanes.joinPacket(logId);
