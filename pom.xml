@@ -411,7 +411,9 @@
       </properties>
     </profile>
     <profile>
-      <!-- Off by default, so that the main build does not download Spring Boot. -->
+      <!-- Builds and tests the examples. It is off by default, so that the main build does not
+        download Spring Boot. Turn it on after a change to the public API
+        (journal/decisions/operations/default-off-switches.md). -->
       <id>examples</id>
       <modules>
         <module>examples/postgresql</module>

@@ -38,6 +38,9 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--resume", description = "Continue an interrupted export to FILE.")
   boolean resumeRequested;
 
+  // Keeps internal outboxes running, and saves two reads of each key. It is off by default because
+  // the export is then no consistent cut. Turn it on if no outbox handler writes to a key
+  // (journal/decisions/state/change-history.md).
   @Option(
       names = "--independent-keys",
       description = "Let all outboxes run. A restore may lose or double a transfer between keys.")

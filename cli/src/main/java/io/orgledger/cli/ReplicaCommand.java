@@ -62,8 +62,9 @@ final class ReplicaCommand implements Callable<Integer> {
       description = "The longest time from SIGTERM to the exit. Default: ${DEFAULT-VALUE}.")
   int drainTimeoutSeconds;
 
-  // The long warm-up is off by default because it misses the start-up target of 6 s on a slow core.
-  // Turn it on for replicas that join with little CPU to spare
+  // The long warm-up leaves less code to compile under a replica's first load. It is off by default
+  // because it misses the start-up target of 6 s on a slow core. Turn it on for replicas that join
+  // with little CPU to spare
   // (journal/decisions/operations/warm-up.md).
   @Option(
       names = "--warm-up",

@@ -115,7 +115,9 @@ public final class ReplicaBuilder {
 
   /**
    * States that all replicas run on this host, which permits a loopback address in a bucket that is
-   * not on loopback. Default: false.
+   * not on loopback. Off by default, because a peer on another host cannot reach that address; turn
+   * it on for a fleet on one machine with a remote bucket
+   * (journal/decisions/operations/default-off-switches.md).
    */
   public ReplicaBuilder setSingleHost(boolean singleHost) {
     this.singleHost = singleHost;

@@ -171,7 +171,10 @@ public final class StoreLocation {
 
     /**
      * Adds one of three zonal buckets, {@code s3://BUCKET[/PREFIX]}, each in another availability
-     * zone. A replica with zonal buckets saves its streams' writes in two of them. Default: none.
+     * zone. A replica with zonal buckets saves its streams' writes in two of them, which cuts the
+     * write p99 to about a third. Default: none, because they must be created first, raise the cost
+     * of a write, and need two cores for each replica. Add them where latency matters more
+     * (journal/decisions/commit/zonal-latency.md).
      */
     public Builder addZonalUrl(String url) {
       zonalBuckets.add(parseUrl(url));
@@ -272,7 +275,9 @@ public final class StoreLocation {
 
     /**
      * Lets the default credential and region chains ask the EC2 instance metadata service. Default:
-     * false with an endpoint, true without.
+     * false with an endpoint, true without. A store with its own endpoint rarely takes an
+     * instance's role, and off EC2 the request only delays the error; turn it on for an endpoint of
+     * Amazon S3 (journal/decisions/operations/default-off-switches.md).
      */
     public Builder setInstanceMetadataEnabled(boolean instanceMetadataEnabled) {
       this.instanceMetadataEnabled = instanceMetadataEnabled;

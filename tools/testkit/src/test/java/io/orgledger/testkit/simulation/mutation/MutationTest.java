@@ -30,6 +30,9 @@ import org.junit.platform.commons.support.ReflectionSupport;
 class MutationTest {
   private static final int MAX_SEED = 5000;
 
+  // Off by default, because each mutant is compiled and runs up to MAX_SEED seeds. Pass
+  // -Dmutants=true after a change to a safety rule or a checker
+  // (journal/decisions/testing/simulator.md).
   @ParameterizedTest(name = "{0}")
   @MethodSource("io.orgledger.testkit.simulation.mutation.Mutant#loadAll")
   @EnabledIfSystemProperty(named = "mutants", matches = "true")
