@@ -1,5 +1,5 @@
 /*
- * Safety model of a stream whose slots are in three zonal buckets (docs/zonal.md, rules 28 to 32), with root commits in the
+ * Safety model of a stream whose slots are in three zonal buckets (docs/protocol.md, rules 28 to 32), with root commits in the
  * regional bucket as its fallback. One log, one attachment, a sealer that closes or fences, and a store reader.
  *
  * Each d_step is one request to one bucket, or one message. A put lands at any later time or never, which covers a bucket

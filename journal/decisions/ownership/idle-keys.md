@@ -8,7 +8,7 @@ the handoff p99 from 158 ms to 2.5 s, and the live heap from 23 to 345 MB. A key
 ## Design
 
 A holder saves an entry in the **due index**, releases the round, puts a head that names no log, and drops the key from its log. The index then has custody. It offers the key 10 s before its time, with the same
-messages as a recoverer, and removes the entry once some log has saved a later acquire. `model/idle.pml` checks this order, as [rules 40 to 42](../../../docs/idle-keys.md#safety-rules).
+messages as a recoverer, and removes the entry once some log has saved a later acquire. `model/idle.pml` checks this order, as [rules 40 to 42](../../../docs/protocol.md#idle-keys).
 
 | Question | Option | Verdict |
 | --- | --- | --- |
