@@ -111,6 +111,31 @@ That choice needed three rules.
 a log that joins in between starts below the closed time. The simulator follows the partitions and reads keys during all faults. Its first 500 seeds found one fault: a partition ingested only one step before each round of merges, so
 a backlog delayed erasures beyond 2 minutes. Ingests now catch up first.
 
+### Measurements of the built archive
+
+Real processes shared four cores with the emulator and the generator, on a busy machine. "Off" is `--history-retention 0`, which still puts empty interval objects. The events have no properties.
+
+| Figure | On | Off | Budget |
+| --- | --- | --- | --- |
+| Batches of 100, one replica on two cores, 22 s of warm-up, writes/s | 157,000; 143,000 | 216,000; 190,000 | 80%: **missed**, 73 and 75% |
+| The same with 15 s of warm-up, at an earlier commit | 129,000; 147,000 | 208,000 | 62 and 70% |
+| Replica CPU for each such write, µs | 9.7; 10.9 | 6.6; 7.6 | |
+| Write p99, three replicas at 1,125 writes/s, ms | 90; 95 | 89; 100 | 5 ms more: met |
+| Requests under `changes/` and `history/` in those runs, $ for each million writes | 0.022; 0.017 | 0.005; 0.005 | $0.02 more: met by these requests |
+| Segments in those runs, $ for each million writes | 0.45; 0.65 | 0.22; 0.22 | **Unexplained** |
+| One key at 50,000 writes/s, 512 MB heap: peak heap after GC, MB | 219 | 170 | Met |
+| The same: p99 of that key; of its neighbors, ms | 537; 242 | 379; 127 | **Missed** |
+| The same: refused attempts, with the warm-up; all were retried | 193,000 | 2,000 | |
+| Simulated deploy of 16 replicas: handoff; bracketed p99, ms | 93; 103 | 96; 101 | |
+| The same: p99 in the first second after a crash, ms; requests of the archive, $ | 161; 0.010 | 188; 0 | |
+
+- Both small fleets with history ran two or three streams, and both without it ran one. The simulated fleet's segments did not change. My guess, not verified: the start on shared cores marks a writer as busy, which lasts 5 minutes.
+- With the cores shared with other tests, the hot key reached only 25,000 writes/s, and writes timed out. The heap peaked at 414 MB. That run has no counterpart without history.
+- The throughput profile has no single gap. Each record is compressed three times, for its commit, its interval object and its run, and the replica uploads 680 bytes for each write in place of 260. The figures omit the two later merges.
+  Untried: sorting a large commit's records at once, so that its blocks go into the interval object unchanged; and moving a hot key's records into its run, as its deltas are.
+- The first version let all partitions ingest in the same second with 32 requests each, which raised the simulated p99 of those seconds from 78 to 173 ms. Four requests at a time and a jitter removed that.
+- A reader that was behind listed `changes/` and the members for every run, and could not catch up on a store with short pages. It now lists only beyond the manifest's end.
+
 ## Cuts
 
 A transfer is four writes: the sender's enqueue, its attempt, the receiver's credit, and the sender's completion. A cut is consistent if it has no credit without its enqueue, and no completion without its credit.
