@@ -110,6 +110,7 @@ That choice needed three rules.
 `model/closure.pml` and `model/archive.pml` have rules 45 to 52, and each of their mutants fails. Two listings of the interval objects are necessary: with one before the members, a log that retires in between is lost, and with one after them,
 a log that joins in between starts below the closed time. The simulator follows the partitions and reads keys during all faults. Its first 500 seeds found one fault: a partition ingested only one step before each round of merges, so
 a backlog delayed erasures beyond 2 minutes. Ingests now catch up first.
+A later seed hid a head during its put. The log took the absent head for a lost put and stopped holding its closed time, so the restored head violated rule 49. Only a readable head of another attempt now ends that hold.
 
 ### Measurements of the built archive
 

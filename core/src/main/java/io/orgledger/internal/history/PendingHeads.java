@@ -4,7 +4,6 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
@@ -87,16 +86,16 @@ final class PendingHeads {
         new GetRequest(name, 0, 0, pending.previousEtag),
         result -> {
           pending.isReading = false;
-          if (result instanceof Absent
-              || (result instanceof Found found && !hasNonce(name, found, pending.nonce))) {
+          if (result instanceof Found found && hasOtherNonce(name, found, pending.nonce)) {
             removeHead(key, pending.nonce);
           }
         });
   }
 
-  private static boolean hasNonce(String name, Found stored, long nonce) {
+  /** A deleted or damaged head leaves the outcome unknown, since it may be restored (rule 10). */
+  private static boolean hasOtherNonce(String name, Found stored, long nonce) {
     try {
-      return ObjectFormat.HEAD.decode(name, stored.body(), Head.parser()).getNonce() == nonce;
+      return ObjectFormat.HEAD.decode(name, stored.body(), Head.parser()).getNonce() != nonce;
     } catch (CorruptObjectException reportedByTheTakeover) {
       return false;
     }
