@@ -92,10 +92,13 @@ public final class AdmissionController {
 
   /** A call that {@code isAdmitted} already is counted, and never refused. */
   boolean tryQueueForPeer(Call call, long logId, boolean usesLane, boolean isAdmitted) {
-    Map<Long, QueueLimit> queuesByLogId = usesLane && call.heavy ? lanesByLogId : peersByLogId;
+    boolean isOvertaken = usesLane && call.heavy;
+    Map<Long, QueueLimit> queuesByLogId = isOvertaken ? lanesByLogId : peersByLogId;
     QueueLimit peer = queuesByLogId.get(logId);
     if (peer == null) {
-      peer = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
+      peer =
+          new QueueLimit(
+              isOvertaken ? MAX_LOW_PRIORITY_DELAY_NANOS : MAX_DELAY_NANOS, scheduler.getNanos());
       queuesByLogId.put(logId, peer);
     }
     boolean isExempt =
