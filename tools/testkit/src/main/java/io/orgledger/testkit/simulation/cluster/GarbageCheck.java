@@ -19,7 +19,6 @@ import io.orgledger.internal.store.ZonalNames;
 import io.orgledger.internal.stream.StreamFormat;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
-import io.orgledger.testkit.simulation.SimulatedStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,8 +81,8 @@ public final class GarbageCheck {
 
   /** The segments of a deferred log wait for an erasure or fsck once its recoverer has died. */
   private @Nullable String findZonalGarbage() {
-    for (SimulatedStore bucket : cluster.getErasures().getZonalBuckets()) {
-      for (Map.Entry<String, Found> object : bucket.getObjects().entrySet()) {
+    for (Map<String, Found> objects : cluster.getErasures().listZonalObjects()) {
+      for (Map.Entry<String, Found> object : objects.entrySet()) {
         ObjectNames.SlotName slot = ObjectNames.parseSlotName(object.getKey());
         if (slot != null
             && !isTombstone(object.getKey(), object.getValue())

@@ -15,9 +15,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,8 @@ public final class ErasureCheck implements SimulatedStore.Observer {
   /** The markers of all completed erasures. A retry of an unsaved write may store one again. */
   private final MarkerSet erasedMarkers = new MarkerSet();
 
-  private final List<SimulatedStore> zonalBuckets = new ArrayList<>();
+  /** The searched buckets, each with the names that a loss of its data has affected. */
+  private final Map<SimulatedStore, Set<String>> lostNamesByBucket = new LinkedHashMap<>();
 
   public ErasureCheck(Map<String, Found> objects, StoreAudit audit, ReferenceModel model) {
     this.objects = objects;
@@ -44,26 +49,45 @@ public final class ErasureCheck implements SimulatedStore.Observer {
 
   /** Searches {@code bucket} too, until {@link #removeZonalBucket}. */
   public void addZonalBucket(SimulatedStore bucket) {
-    zonalBuckets.add(bucket);
+    Set<String> lostNames = new HashSet<>();
+    lostNamesByBucket.put(bucket, lostNames);
     bucket.addObserver(
         (request, previous, current) -> {
-          if (zonalBuckets.contains(bucket)) {
+          if (lostNamesByBucket.containsKey(bucket) && !lostNames.contains(request.name())) {
             onPutAccepted(request, previous, current);
           }
         });
   }
 
-  /** Returns the buckets that are searched. */
-  public List<SimulatedStore> getZonalBuckets() {
-    return List.copyOf(zonalBuckets);
+  /** Returns the searched objects of each zonal bucket. */
+  public List<Map<String, Found>> listZonalObjects() {
+    List<Map<String, Found>> buckets = new ArrayList<>();
+    lostNamesByBucket.forEach(
+        (bucket, lostNames) -> {
+          Map<String, Found> searched = new TreeMap<>(bucket.getObjects());
+          searched.keySet().removeAll(lostNames);
+          buckets.add(searched);
+        });
+    return buckets;
   }
 
   /**
-   * Ends the search of a bucket that is declared destroyed, or has lost data. The latter may have
-   * lost the tombstones that reject delayed puts, or have got deleted segments back.
+   * Must precede the replacement of the objects of {@code bucket} by {@code restored}. Ends the
+   * search of the names that this changes: such a name may lose the tombstone that rejects a
+   * delayed put, or get a deleted segment back.
    */
+  public void recordDataLoss(SimulatedStore bucket, Map<String, Found> restored) {
+    Set<String> lostNames = lostNamesByBucket.get(bucket);
+    if (lostNames != null) {
+      Stream.concat(bucket.getObjects().keySet().stream(), restored.keySet().stream())
+          .filter(name -> !Objects.equals(bucket.getObjects().get(name), restored.get(name)))
+          .forEach(lostNames::add);
+    }
+  }
+
+  /** Ends the search of a bucket that is declared destroyed. */
   public void removeZonalBucket(SimulatedStore bucket) {
-    zonalBuckets.remove(bucket);
+    lostNamesByBucket.remove(bucket);
   }
 
   @Override
@@ -107,7 +131,7 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     }
     completedVersions.put(key, version);
     checkObjects(key, version, objects);
-    zonalBuckets.forEach(bucket -> checkObjects(key, version, bucket.getObjects()));
+    listZonalObjects().forEach(zonalObjects -> checkObjects(key, version, zonalObjects));
   }
 
   private void checkObjects(String key, long version, Map<String, Found> checkedObjects) {

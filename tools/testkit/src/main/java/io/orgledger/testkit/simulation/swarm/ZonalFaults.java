@@ -224,7 +224,7 @@ final class ZonalFaults {
   }
 
   private void restoreObjects(Map<String, Found> contents) {
-    cluster.getErasures().removeZonalBucket(lossyBucket);
+    cluster.getErasures().recordDataLoss(lossyBucket, contents);
     lossyBucket.restoreObjects(contents);
   }
 
