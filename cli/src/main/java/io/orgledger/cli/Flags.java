@@ -58,6 +58,23 @@ public final class Flags {
     }
   }
 
+  /**
+   * Parses {@code 0}, {@code 12h} or {@code 35d}. A short retention deletes data, so it refuses
+   * {@code 35} and {@code 3m}, which may mean days and months.
+   */
+  public static final class RetentionConverter implements ITypeConverter<Duration> {
+    private static final Pattern FORMAT = Pattern.compile("0|\\d{1,6}[hd]");
+
+    @Override
+    public Duration convert(String text) {
+      if (!FORMAT.matcher(text.strip()).matches()) {
+        throw new TypeConversionException(
+            "expected 0, or whole hours or days such as 12h or 90d, got '" + text + "'");
+      }
+      return new SecondsConverter().convert(text);
+    }
+  }
+
   /** Parses whole seconds: {@code 90}, {@code 90s}, {@code 5m}, {@code 1h} or {@code 35d}. */
   public static final class SecondsConverter implements ITypeConverter<Duration> {
     private static final Pattern FORMAT = Pattern.compile("(\\d{1,6})([smhd]?)");

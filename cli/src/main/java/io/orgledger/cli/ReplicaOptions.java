@@ -143,7 +143,7 @@ final class ReplicaOptions {
   @Option(
       names = "--history-retention",
       paramLabel = "DURATION",
-      converter = Flags.SecondsConverter.class,
+      converter = Flags.RetentionConverter.class,
       description =
           "How long change records are kept, such as 90d or 12h; 0 keeps none. Default: 35d.")
   @Nullable Duration historyRetention;

@@ -60,6 +60,9 @@ final class ReplicaCommandTest {
   @CsvSource({
     "--http 0.0.0.0:0, --api-token is required",
     "--http 8080, HOST:PORT",
+    "--history-retention 35, such as 12h or 90d",
+    "--history-retention 3m, such as 12h or 90d",
+    "--history-retention 36501d, from 0 to 36500 days",
     "--tls-server-name a, --tls-cert",
     "--webhook-url http://127.0.0.1:1, --webhook-secret"
   })
