@@ -111,6 +111,7 @@ class ZonalCommandTest {
       value = {
         "s3://one,s3://two | a quorum needs 3 zonal buckets, got 2 URLs",
         "s3://one,s3://two,s3://one | is given twice",
+        "s3://one/a,s3://two,s3://one/b | two zonal URLs name the bucket one",
         "s3://one,s3://two,s3://ledger/test | is also the store",
         "s3://a--use1-az4--x-s3,s3://b--use1-az5--x-s3,s3://c--use1-az4--x-s3 | are in zone use1-az4"
       })

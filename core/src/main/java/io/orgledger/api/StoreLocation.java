@@ -5,9 +5,11 @@ import io.orgledger.internal.base.Text;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -326,6 +328,14 @@ public final class StoreLocation {
         throw new IllegalArgumentException(
             "a quorum needs %d zonal buckets, got %d URLs and %d endpoints"
                 .formatted(ZONAL_BUCKET_COUNT, zonalBuckets.size(), zonalEndpoints.size()));
+      }
+      Set<Shard> distinctBuckets = new HashSet<>();
+      for (Shard zonal : paired) {
+        if (!distinctBuckets.add(new Shard(zonal.bucket(), /* prefix= */ "", zonal.endpoint()))) {
+          throw new IllegalArgumentException(
+              "two zonal URLs name the bucket %s, whose loss would lose saved writes"
+                  .formatted(zonal.bucket()));
+        }
       }
       return paired;
     }
