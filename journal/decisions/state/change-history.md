@@ -111,6 +111,7 @@ That choice needed three rules.
 a log that joins in between starts below the closed time. The simulator follows the partitions and reads keys during all faults. Its first 500 seeds found one fault: a partition ingested only one step before each round of merges, so
 a backlog delayed erasures beyond 2 minutes. Ingests now catch up first.
 A later seed hid a head during its put. The log took the absent head for a lost put and stopped holding its closed time, so the restored head violated rule 49. Only a readable head of another attempt now ends that hold.
+Another read a key whose last record was only in a head, after the closed time had passed it, and reported a permanent gap. A read now knows that such a record may still get a later time.
 
 ### Measurements of the built archive
 

@@ -35,13 +35,15 @@ public final class StoredKeyLoader {
    *
    * @param root the root of the log as it was read; null if the head names none
    * @param endedRound null unless the head or that log shows that the round has ended
+   * @param isLastChangeInHead whether the head has the last write's change record (rule 49)
    */
   public record Loaded(
       KeyState state,
       long round,
       long logId,
       @Nullable StoredRoot root,
-      @Nullable EndedRound endedRound)
+      @Nullable EndedRound endedRound,
+      boolean isLastChangeInHead)
       implements Result {}
 
   /** The key has neither a head nor a creation marker. */
@@ -178,6 +180,8 @@ public final class StoredKeyLoader {
         records == null
             ? null
             : new StoredRoot(records.image().getRoot(), records.image().getEtag()),
-        records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records));
+        records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records),
+        !stored.head().getChanges().isEmpty()
+            && state.getVersion() == StoredHead.getBaseVersion(stored.head()));
   }
 }

@@ -43,7 +43,7 @@ public final class ArchiveReader {
     }
     startAttempt(
         HistoryNames.getPartition(latest.key()),
-        manifest -> latest.time() > manifest.getEndTime(),
+        manifest -> latest.getMaxTime() > manifest.getEndTime(),
         1,
         (task, listing, stored) ->
             new KeyRead(task, latest, range, maxBytes, listing, stored, callback).start(),

@@ -44,13 +44,15 @@ final class KeyRead {
     long keyHash = Text.computeHash(latest.key());
     filter =
         new ChangeFilter(
-            range.afterTime(), latest.time(), range.afterVersion(), keyHash, 0, keyHash);
+            range.afterTime(), latest.getMaxTime(), range.afterVersion(), keyHash, 0, keyHash);
     collector =
         new RecordCollector(
             maxBytes,
-            record -> record.getKey().equals(latest.key()),
             record ->
-                record.getVersion() >= range.lastVersion() || record.getTime() >= range.endTime());
+                record.getKey().equals(latest.key()) && record.getVersion() <= latest.version(),
+            record ->
+                record.getVersion() >= Math.min(range.lastVersion(), latest.version())
+                    || record.getTime() >= range.endTime());
     scannedTime = Math.max(range.afterTime(), stored.manifest().getEndTime());
   }
 
@@ -76,12 +78,12 @@ final class KeyRead {
   }
 
   private void scanTail() {
-    if (collector.isFull() || scannedTime >= latest.time()) {
+    if (collector.isFull() || scannedTime >= latest.getMaxTime()) {
       finish();
       return;
     }
     var tailRange =
-        new PartitionTail.Range(scannedTime, latest.time(), PartitionTail.MAX_TAIL_BYTES);
+        new PartitionTail.Range(scannedTime, latest.getMaxTime(), PartitionTail.MAX_TAIL_BYTES);
     PartitionTail.load(
         task,
         listing,
@@ -120,20 +122,23 @@ final class KeyRead {
       reportGap(latest.erasedVersion(), latest.time());
     } else if (previous != null
         && previous.getVersion() >= latest.version()
-        && previous.getTime() != latest.time()) {
+        && (previous.getTime() < latest.time() || previous.getTime() > latest.getMaxTime())) {
       // An import has replaced a vacant key.
       reportGap(latest.version() + 1, latest.time());
-    } else if (isComplete
-        || (previous != null && (collector.isFull() || scannedTime < latest.time()))) {
+    } else if (isComplete || (previous != null && (collector.isFull() || mayArriveLater()))) {
       RecordCollector.resolveReferences(
           task,
           records,
           resolved -> callback.accept(new ArchiveResult.KeyRecords(resolved, isComplete)));
-    } else if (scannedTime < latest.time()) {
+    } else if (mayArriveLater()) {
       callback.accept(new ArchiveResult.NotArchived(scannedTime));
     } else {
       reportGap(latest.version() + 1, latest.time());
     }
+  }
+
+  private boolean mayArriveLater() {
+    return scannedTime < latest.getMaxTime() && latest.time() > stored.manifest().getStartTime();
   }
 
   private boolean followsChain(@Nullable ChangeRecord previous, ChangeRecord record) {

@@ -18,7 +18,6 @@ import io.orgledger.internal.history.PartitionCursor;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.EntryChange;
-import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreClient;
@@ -152,7 +151,7 @@ public final class ArchiveCheck {
         record.getVersion());
   }
 
-  private void loadKey(String key, Consumer<@Nullable KeyState> callback) {
+  private void loadKey(String key, Consumer<@Nullable KeyPosition> callback) {
     var account =
         new MemoryBudget(Integer.MAX_VALUE).getAccount("read", MemoryBudget.Priority.LOAD);
     loader.load(
@@ -160,18 +159,20 @@ public final class ArchiveCheck {
         new ReadReservation(account, process),
         result ->
             callback.accept(
-                result instanceof StoredKeyLoader.Loaded loaded ? loaded.state() : null));
+                result instanceof StoredKeyLoader.Loaded loaded
+                    ? KeyPosition.of(key, loaded.state(), loaded.isLastChangeInHead())
+                    : null));
   }
 
   private void readRandomRange(String key) {
     loadKey(
         key,
-        state -> {
-          if (state == null || state.getVersion() == 0) {
+        latest -> {
+          if (latest == null || latest.version() == 0) {
             schedulePoll();
             return;
           }
-          long afterVersion = random.nextLong(state.getVersion());
+          long afterVersion = random.nextLong(latest.version());
           long lastVersion = afterVersion + 1 + random.nextInt(20);
           long afterTime = audit.getArchive().getTime(key, afterVersion);
           long endTime = audit.getArchive().getTime(key, lastVersion);
@@ -180,12 +181,11 @@ public final class ArchiveCheck {
                   ? KeyRange.ofTimes(afterTime, endTime)
                   : KeyRange.ofVersions(afterVersion, lastVersion);
           reader.readKey(
-              KeyPosition.of(key, state),
+              latest,
               range,
               1 << random.nextInt(6, 16),
               result -> {
-                checkKeyResult(
-                    key, afterVersion, Math.min(lastVersion, state.getVersion()), result);
+                checkKeyResult(key, afterVersion, Math.min(lastVersion, latest.version()), result);
                 schedulePoll();
               });
         });
@@ -240,12 +240,12 @@ public final class ArchiveCheck {
     world.waitUntil(() -> !isReading, TIMEOUT);
     for (String key :
         world.getFeatureLevels().isKnownToAll(FeatureLevel.LEVEL_3) ? keys : List.<String>of()) {
-      List<@Nullable KeyState> states = new ArrayList<>();
-      process.execute(() -> loadKey(key, states::add));
-      world.waitUntil(() -> !states.isEmpty(), TIMEOUT);
-      KeyState state = states.get(0);
-      if (state != null && state.getChangeTime() > 0) {
-        checkKey(KeyPosition.of(key, state));
+      List<@Nullable KeyPosition> positions = new ArrayList<>();
+      process.execute(() -> loadKey(key, positions::add));
+      world.waitUntil(() -> !positions.isEmpty(), TIMEOUT);
+      KeyPosition latest = positions.get(0);
+      if (latest != null && latest.time() > 0) {
+        checkKey(latest);
       }
     }
   }

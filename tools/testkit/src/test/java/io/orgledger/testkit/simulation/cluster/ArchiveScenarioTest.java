@@ -125,6 +125,11 @@ class ArchiveScenarioTest {
 
     successor.getProcess().crash();
     scenario.store.heal();
+    scenario.store.addRule(
+        request -> request.isPut(Scenario.HEAD_NAME), StoreFault.FAIL, Duration.ZERO);
+    scenario.world.runFor(Duration.ofSeconds(12));
+    assertThat(readKey(KeyRange.ofVersions(1, 2))).isInstanceOf(ArchiveResult.NotArchived.class);
+    scenario.store.heal();
     scenario.saveWrites(entryPoint, 1);
 
     assertThat(readRecords(KeyRange.ofVersions(0, 3)))
@@ -377,7 +382,8 @@ class ArchiveScenarioTest {
                         new PagedStateStore(
                             process, store, store, new Metrics(), StateSettings.DEFAULT))
                     .load(KEY, new ReadReservation(memory, process), callback));
-    KeyPosition latest = KeyPosition.of(KEY, ((StoredKeyLoader.Loaded) loaded).state());
+    var key = (StoredKeyLoader.Loaded) loaded;
+    KeyPosition latest = KeyPosition.of(KEY, key.state(), key.isLastChangeInHead());
     return runOnReader(
         (store, callback) ->
             new ArchiveReader(process, store).readKey(latest, range, Long.MAX_VALUE, callback));
