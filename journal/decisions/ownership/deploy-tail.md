@@ -68,9 +68,10 @@ With all seven changes, and with other work that had landed by 03bfb112, one run
 
 ## After a kill
 
-Hints were paced like background work. In a trace of three replicas on a busy machine, none of the slowest takeovers had started its prefetch by the seal. A prefetch now starts at once if the holder refuses connections.
+Hints were paced like background work. In a trace of three replicas on a busy machine, none of the slowest takeovers had started its prefetch by the seal. Commit 35c28898 started a prefetch at once if the holder refused connections.
 **That showed no gain in the p99.** A killed writer had 313 and 268 ms before and 297 ms after, in one run each. A third had 1.09 s, against 1.17 s earlier.
 In the simulator the p50 after the loss of a third fell from 282, 254 and 192 ms to 265, 199 and 187, and its p99 did not move.
+It is reverted: with it, a survivor at its memory limit let a write time out that it should have refused (`SurvivorMemoryTest`). The memory that the prefetches hold is the likely cause; that was not traced.
 
 | Step, in ms after the first refused connection | A killed writer | A third |
 | --- | --- | --- |

@@ -124,11 +124,6 @@ final class FailureDetector implements RootWatch.Policy {
         || link.storeLost;
   }
 
-  boolean isRefusing(long logId) {
-    Member member = table.getRing().get(logId);
-    return member != null && links.getLink(member).refused;
-  }
-
   /** Monitors past the members of a losing side, so that all their seals are seen at once. */
   void extendMonitoring() {
     lastExtensionTick = clock.getTick();

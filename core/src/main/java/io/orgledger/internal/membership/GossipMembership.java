@@ -232,11 +232,6 @@ public final class GossipMembership implements MembershipLifecycle {
   }
 
   @Override
-  public boolean isRefusing(long logId) {
-    return lifecycle.getPhase() instanceof Serving serving && serving.log().isRefusing(logId);
-  }
-
-  @Override
   public void reportSealed(long logId) {
     publisher.recordState(logId, Member.State.SEALED);
   }

@@ -36,9 +36,6 @@ public interface Membership {
    */
   boolean isSuspected(long logId);
 
-  /** Returns whether the member's address refuses connections, which overload does not cause. */
-  boolean isRefusing(long logId);
-
   /** Reports a root that was read or written as sealed. */
   void reportSealed(long logId);
 

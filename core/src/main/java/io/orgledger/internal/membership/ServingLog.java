@@ -54,10 +54,6 @@ final class ServingLog {
     return !healthSignals.isCommitStalled() && detector.isSuspected(logId);
   }
 
-  boolean isRefusing(long logId) {
-    return detector.isRefusing(logId);
-  }
-
   void onRefused(long logId) {
     detector.onRefused(logId);
   }

@@ -131,11 +131,8 @@ final class TakeoverTable implements Takeover.Host {
     List.copyOf(takeovers.values()).forEach(Takeover::runTick);
   }
 
-  /**
-   * Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. If
-   * {@code isHolderRefusing}, the seal is about 0.1 s away and the prefetch starts at once.
-   */
-  void receiveHint(PrefetchHint hint, boolean isHolderRefusing) {
+  /** Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. */
+  void receiveHint(PrefetchHint hint) {
     String key = hint.getKey();
     if (placement.isDraining()
         || !placement.getView().isLive(hint.getLogId())
@@ -149,7 +146,7 @@ final class TakeoverTable implements Takeover.Host {
       long hintNanos = scheduler.getNanos();
       suspectLogIds.add(hint.getLogId());
       takeover.deferStart(
-          isHolderRefusing ? 0 : HINT_TIMEOUT_NANOS,
+          HINT_TIMEOUT_NANOS,
           () -> suspectLogIds.contains(hint.getLogId()) && tryStartPrefetch(key, hintNanos));
     }
   }

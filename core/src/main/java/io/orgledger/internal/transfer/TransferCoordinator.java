@@ -328,7 +328,7 @@ public final class TransferCoordinator implements LocalKeys {
 
   @Override
   public void receivePrefetchHint(PrefetchHint hint) {
-    takeovers.receiveHint(hint, membership.isRefusing(hint.getLogId()));
+    takeovers.receiveHint(hint);
   }
 
   @Override

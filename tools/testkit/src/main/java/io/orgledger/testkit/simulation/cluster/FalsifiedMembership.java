@@ -100,11 +100,6 @@ final class FalsifiedMembership implements MembershipLifecycle {
   }
 
   @Override
-  public boolean isRefusing(long logId) {
-    return delegate.isRefusing(logId);
-  }
-
-  @Override
   public void reportSealed(long logId) {
     delegate.reportSealed(logId);
   }

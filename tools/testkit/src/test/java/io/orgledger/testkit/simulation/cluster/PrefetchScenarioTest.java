@@ -105,17 +105,6 @@ class PrefetchScenarioTest {
   }
 
   @Test
-  void prefetchesMoreKeysOfKilledHolderThanPaceAllows() {
-    List<String> keys = Scenario.findKeys("a", "b", "c").limit(50).toList();
-    submitWrites(holder, keys).forEach(scenario::waitForResponse);
-    holder.getProcess().crash();
-
-    submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
-
-    assertThat(successor.getMetric("takeover_prefetch_hits_total")).isEqualTo(keys.size());
-  }
-
-  @Test
   void prefetchesAttachedLogWithoutReadingSlots() {
     scenario.isolateReplica(holder);
     List<String> requestedNames = new ArrayList<>();
