@@ -9,6 +9,7 @@ import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.cluster.ClusterSettings;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.ledger.StoreInspector;
@@ -50,11 +51,15 @@ public final class ExportSimulation {
   /** One export, and the share of the replicas that knew of its barrier. */
   public record Export(double barrierShare, Verdict verdict) {}
 
-  private ExportSimulation(long seed) {
+  private ExportSimulation(long seed, boolean samplesSettings) {
     world = new SimulatedWorld(seed);
     sampler = new Sampler(new SplittableRandom(world.getRandom().nextLong()));
-    cluster = SwarmSettings.createCluster(world, sampler);
-    SwarmSettings.sampleStreams(cluster, sampler);
+    if (samplesSettings) {
+      cluster = SwarmSettings.createCluster(world, sampler);
+      SwarmSettings.sampleStreams(cluster, sampler);
+    } else {
+      cluster = new SimulatedCluster(world, ClusterSettings.DEFAULT);
+    }
     SimulatedProcess process = world.startProcess("exporter");
     reader = StoreInspector.createReader(process, process.getStore());
   }
@@ -66,7 +71,29 @@ public final class ExportSimulation {
 
   /** Like {@link #run(long)}, with handlers that answer {@code extraAnswerDelay} later. */
   public static List<Export> run(long seed, Duration extraAnswerDelay) {
-    return new ExportSimulation(seed).runExports(extraAnswerDelay);
+    return new ExportSimulation(seed, /* samplesSettings= */ true).runExports(extraAnswerDelay);
+  }
+
+  /**
+   * Runs one export without faults. An attempt starts before it, and the credit and the completion
+   * are saved between its reads of the receiver and of the sender.
+   */
+  public static Verdict runAcrossCompletion(long seed) {
+    return new ExportSimulation(seed, /* samplesSettings= */ false).runExportAcrossCompletion();
+  }
+
+  private Verdict runExportAcrossCompletion() {
+    var transfers = new TransferWorkload(cluster, sampler, Duration.ZERO);
+    new ProcessFaults(cluster, sampler).startNewReplica();
+    world.runFor(Duration.ofSeconds(5));
+    var creditPermit = new CompletableFuture<Empty>();
+    transfers.startBlockedTransfer(creditPermit);
+    return runExport(
+        () -> {
+          if (creditPermit.complete(Empty.INSTANCE)) {
+            world.runFor(Duration.ofSeconds(8));
+          }
+        });
   }
 
   private List<Export> runExports(Duration extraAnswerDelay) {
@@ -86,7 +113,8 @@ public final class ExportSimulation {
       world.runFor(sampler.sampleMillis(1000, 5000));
       barrierShare = sampler.sampleElement(List.of(0.0, 0.5, 1.0));
       world.runFor(sampler.sampleMillis(500, 3000));
-      exports.add(new Export(barrierShare, runExport()));
+      exports.add(
+          new Export(barrierShare, runExport(() -> world.runFor(sampler.sampleMillis(1, 1500)))));
     }
     return exports;
   }
@@ -104,7 +132,7 @@ public final class ExportSimulation {
     world.schedule(POLL_INTERVAL.toNanos(), this::pollBarrier);
   }
 
-  private Verdict runExport() {
+  private Verdict runExport(Runnable afterRead) {
     DeliveryDigest baseline = readDigest();
     Set<String> steps = new TreeSet<>();
     for (String key : TransferWorkload.KEYS) {
@@ -114,7 +142,7 @@ public final class ExportSimulation {
         return Verdict.UNREADABLE;
       }
       steps.addAll(result.requireValue().lines().toList());
-      world.runFor(sampler.sampleMillis(1, 1500));
+      afterRead.run();
     }
     DeliveryDigest digest = readDigest();
     if (baseline == null || digest == null || digest.unreadableKey() != null) {

@@ -12,6 +12,7 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
@@ -79,6 +80,11 @@ final class TransferWorkload {
   private final Duration extraAnswerDelay;
   private long transferCount;
 
+  /** Completes when the handler may send its credits. */
+  private CompletionStage<?> creditPermit = CompletableFuture.completedStage(Empty.INSTANCE);
+
+  private boolean hasAttempt;
+
   /** Registers the application with a cluster that has no replica yet. */
   TransferWorkload(SimulatedCluster cluster, Sampler sampler, Duration extraAnswerDelay) {
     this.extraAnswerDelay = extraAnswerDelay;
@@ -115,18 +121,30 @@ final class TransferWorkload {
         });
   }
 
+  /**
+   * Sends one transfer from the last key to the first, and runs until its attempt has started. The
+   * credit waits for {@code permit}.
+   */
+  void startBlockedTransfer(CompletionStage<?> permit) {
+    creditPermit = permit;
+    submitWrite(KEYS.get(KEYS.size() - 1), DEBIT, /* number= */ 0, () -> {});
+    Violation.check(world.runUntil(() -> hasAttempt, TIMEOUT), "no attempt within %s", TIMEOUT);
+  }
+
   private CompletionStage<Empty> deliverTransfer(Outbox.Delivery<Long> delivery) {
     long number = delivery.message();
     var answer = new CompletableFuture<Empty>();
-    runAfterDelay(
-        Duration.ZERO,
+    hasAttempt = true;
+    Runnable sendCredit =
         () ->
             submitWrite(
                 KEYS.get((int) (number % KEYS.size())),
                 CREDIT,
                 number,
-                () -> runAfterDelay(extraAnswerDelay, () -> answer.complete(Empty.INSTANCE))));
-    return answer;
+                () -> runAfterDelay(extraAnswerDelay, () -> answer.complete(Empty.INSTANCE)));
+    return creditPermit
+        .thenRun(() -> runAfterDelay(Duration.ZERO, sendCredit))
+        .thenCompose(none -> answer);
   }
 
   private void runAfterDelay(Duration extraDelay, Runnable task) {

@@ -36,6 +36,13 @@ class ExportScenarioTest {
         .isGreaterThan(4 * refusedCount);
   }
 
+  /** No attempt starts during the export, so only the saved answer shows the transfer. */
+  @Test
+  void refusesExportWithCompletionButNoCredit() {
+    assertThat(LongStream.rangeClosed(1, 5).mapToObj(ExportSimulation::runAcrossCompletion))
+        .containsOnly(Verdict.REFUSED_INCONSISTENT);
+  }
+
   /** No answer arrives during a seed, so only the starts of attempts show a transfer. */
   @Test
   void acceptsOnlyConsistentCutsWhileAnswersAreLate() {
