@@ -3,7 +3,9 @@ package io.orgledger.cli;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
@@ -16,9 +18,8 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.PacedStore;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -43,13 +44,18 @@ final class FsckCommand implements Callable<Integer> {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
+  /** Each key may read a head or records of 512 KiB without a reservation, and copies them. */
+  private static final long HEAP_BYTES_PER_KEY = 2 << 20;
+
   @Mixin StoreOptions store;
+  @Mixin PartitionOption partitionOption;
 
   @Option(
       names = "--parallelism",
       paramLabel = "N",
-      description = "Keys to check at a time. Default: ${DEFAULT-VALUE}.")
-  int parallelism = 64;
+      description = "Keys to check at a time. Default: one for each 2 MB of heap, from 64 to 512.")
+  int parallelism =
+      (int) Math.max(64, Math.min(512, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_KEY));
 
   @Option(names = "--collect", description = "Delete the objects reported as collectable.")
   boolean collects;
@@ -67,19 +73,29 @@ final class FsckCommand implements Callable<Integer> {
           spec.commandLine(),
           "--parallelism must be from 1 to " + MAX_PARALLELISM + ", got " + parallelism);
     }
-    List<Finding> findings = new ArrayList<>();
-    BucketChecker.Totals totals =
-        checkBucket(location, printsJson ? findings::add : this::printFinding);
+    KeyPartition partition = partitionOption.getPartition();
     PrintWriter out = spec.commandLine().getOut();
+    BucketChecker.Totals totals;
     if (printsJson) {
-      printJson(out, totals, findings);
+      // Not closed after a failure, so that an incomplete report is not valid JSON.
+      JsonGenerator json = new JsonFactory().createGenerator(out);
+      json.writeStartObject();
+      json.writeArrayFieldStart("findings");
+      totals = checkBucket(location, partition, finding -> writeFinding(json, finding));
+      json.writeEndArray();
+      writeTotals(json, totals);
+      json.writeEndObject();
+      json.flush();
+      out.println();
     } else {
+      totals = checkBucket(location, partition, this::printFinding);
       out.println(formatTotals(totals));
     }
     return totals.damageCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private BucketChecker.Totals checkBucket(StoreLocation location, Consumer<Finding> onFinding) {
+  private BucketChecker.Totals checkBucket(
+      StoreLocation location, KeyPartition partition, Consumer<Finding> onFinding) {
     CompletableFuture<BucketChecker.Totals> result = new CompletableFuture<>();
     Consumer<String> onTimeout =
         reason ->
@@ -100,6 +116,7 @@ final class FsckCommand implements Callable<Integer> {
               MemoryBudget.getLimitForHeap(Runtime.getRuntime().maxMemory()),
               collects,
               onFinding);
+      checker.setRange(HashRange.ofPartition(partition.number(), partition.count()));
       checker.setNoProgressHandler(result::completeExceptionally);
       loop.execute(
           () -> {
@@ -146,27 +163,25 @@ final class FsckCommand implements Callable<Integer> {
         totals.deletedCount());
   }
 
-  private static void printJson(
-      PrintWriter out, BucketChecker.Totals totals, List<Finding> findings) throws IOException {
-    JsonGenerator json = new JsonFactory().createGenerator(out);
-    json.writeStartObject();
+  private static void writeTotals(JsonGenerator json, BucketChecker.Totals totals)
+      throws IOException {
     json.writeNumberField("key_count", totals.keyCount());
     json.writeNumberField("page_count", totals.pageCount());
     json.writeNumberField("log_count", totals.logCount());
     json.writeNumberField("run_count", totals.runCount());
     json.writeNumberField("damage_count", totals.damageCount());
     json.writeNumberField("deleted_count", totals.deletedCount());
-    json.writeArrayFieldStart("findings");
-    for (Finding finding : findings) {
+  }
+
+  private static void writeFinding(JsonGenerator json, Finding finding) {
+    try {
       json.writeStartObject();
       json.writeStringField("kind", formatKind(finding));
       json.writeStringField("object", finding.objectName());
       json.writeStringField("detail", finding.detail());
       json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    json.writeEndArray();
-    json.writeEndObject();
-    json.flush();
-    out.println();
   }
 }

@@ -120,9 +120,9 @@ class FsckCommandTest {
     assertThat(output.toString().strip())
         .isEqualTo(
             """
-            {"key_count":1,"page_count":2,"log_count":0,"run_count":0,"damage_count":1,\
-            "deleted_count":0,"findings":[{"kind":"corrupt","object":"%s",\
-            "detail":"truncated to 1 bytes"}]}\
+            {"findings":[{"kind":"corrupt","object":"%s","detail":"truncated to 1 bytes"}],\
+            "key_count":1,"page_count":2,"log_count":0,"run_count":0,"damage_count":1,\
+            "deleted_count":0}\
             """
                 .formatted(head));
   }

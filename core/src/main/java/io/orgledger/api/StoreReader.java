@@ -48,14 +48,27 @@ public interface StoreReader extends AutoCloseable {
    *
    * @throws IllegalArgumentException if {@code cursor} is malformed or {@code limit} is below 1
    */
-  CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit);
+  default CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
+    return listKeys(KeyPartition.ALL, cursor, limit);
+  }
+
+  /**
+   * Like {@link #listKeys(String, int)}, for the keys of {@code partition}. It requests no other
+   * names from the store. A cursor is valid only for the partition that returned it.
+   */
+  CompletableFuture<KeyPage> listKeys(KeyPartition partition, @Nullable String cursor, int limit);
 
   /**
    * Lists the keys whose heads have been deleted. Until all keys from below feature level 3 have
    * creation markers, {@link #listKeys} can omit some of them, and this reads the index of every
    * log.
    */
-  CompletableFuture<List<String>> listKeysWithoutHead();
+  default CompletableFuture<List<String>> listKeysWithoutHead() {
+    return listKeysWithoutHead(KeyPartition.ALL);
+  }
+
+  /** Like {@link #listKeysWithoutHead()}, for the keys of {@code partition}. */
+  CompletableFuture<List<String>> listKeysWithoutHead(KeyPartition partition);
 
   /** Fails the pending reads, and releases threads and connections. */
   @Override

@@ -1,14 +1,17 @@
 package io.orgledger.internal.direct;
 
 import io.orgledger.api.KeyPage;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.StoreReader;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.head.KeyListing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -86,11 +89,12 @@ public final class DirectStoreReader implements StoreReader {
   }
 
   @Override
-  public CompletableFuture<KeyPage> listKeys(@Nullable String cursor, int limit) {
+  public CompletableFuture<KeyPage> listKeys(
+      KeyPartition partition, @Nullable String cursor, int limit) {
     if (limit < 1) {
       throw new IllegalArgumentException("limit must be positive, got " + limit);
     }
-    KeyListing listing = new KeyListing(cursor);
+    KeyListing listing = new KeyListing(getRange(partition), cursor);
     return listings.submitOperation(
         () ->
             workers.submit(
@@ -99,20 +103,33 @@ public final class DirectStoreReader implements StoreReader {
                     operation.runCancellable(
                         () ->
                             listing.readPage(
-                                operation, limit, page -> operation.complete(page.toKeyPage())))));
+                                operation.session.client.createScopedClient(operation::isActive),
+                                limit,
+                                operation::reportProgress,
+                                page -> operation.complete(toKeyPage(page))))));
   }
 
   @Override
-  public CompletableFuture<List<String>> listKeysWithoutHead() {
+  public CompletableFuture<List<String>> listKeysWithoutHead(KeyPartition partition) {
     return workers.submit(
         "search for deleted heads",
         operation ->
-            operation.runCancellable(new MissingHeadSearch(operation, operation::complete)::start));
+            operation.runCancellable(
+                new MissingHeadSearch(operation, getRange(partition), operation::complete)::start));
   }
 
   @Override
   public void close() {
     workers.close();
+  }
+
+  private static HashRange getRange(KeyPartition partition) {
+    return HashRange.ofPartition(partition.number(), partition.count());
+  }
+
+  private static KeyPage toKeyPage(KeyListing.Page page) {
+    return new KeyPage(
+        page.entries().stream().map(KeyListing.Entry::key).toList(), page.nextCursor());
   }
 
   /** A page miss becomes a rejection too, which the caller discards since the pins record it. */

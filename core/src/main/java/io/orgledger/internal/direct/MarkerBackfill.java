@@ -1,7 +1,9 @@
 package io.orgledger.internal.direct;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.head.CreationMarkers;
+import io.orgledger.internal.head.KeyListing;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -54,16 +56,21 @@ public final class MarkerBackfill {
                 GetRequest.of(ObjectNames.CREATION_MARKER_SCAN),
                 cursor ->
                     openListing(cursor)
-                        .readPage(operation, KeyListing.STORE_PAGE_SIZE, this::markPage));
+                        .readPage(
+                            store,
+                            KeyListing.STORE_PAGE_SIZE,
+                            operation::reportProgress,
+                            this::markPage));
           }
         });
   }
 
   private static KeyListing openListing(GetResult cursor) {
     try {
-      return new KeyListing(cursor instanceof Found found ? found.body().toStringUtf8() : null);
+      return new KeyListing(
+          HashRange.ALL, cursor instanceof Found found ? found.body().toStringUtf8() : null);
     } catch (IllegalArgumentException damagedCursor) {
-      return new KeyListing(null);
+      return new KeyListing(HashRange.ALL, null);
     }
   }
 
@@ -78,7 +85,8 @@ public final class MarkerBackfill {
   }
 
   private void markKeysWithoutHead() {
-    new MissingHeadSearch(operation, keys -> putMarkers(keys, () -> saveCursor(""))).start();
+    new MissingHeadSearch(operation, HashRange.ALL, keys -> putMarkers(keys, () -> saveCursor("")))
+        .start();
   }
 
   private void putMarkers(List<String> keys, Runnable onStored) {

@@ -1,7 +1,9 @@
 package io.orgledger.internal.direct;
 
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.head.KeyListing;
 import io.orgledger.internal.log.ListingSearch;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
@@ -29,6 +31,7 @@ final class MissingHeadSearch {
 
   private final StoreOperation<?> operation;
   private final Consumer<List<String>> callback;
+  private final HashRange range;
   private final StoreClient store;
   private final LongStream.Builder listedHashes = LongStream.builder();
 
@@ -39,7 +42,8 @@ final class MissingHeadSearch {
   private int readerCount = READ_CONCURRENCY;
   private long[] sortedHeadHashes = {};
 
-  MissingHeadSearch(StoreOperation<?> operation, Consumer<List<String>> callback) {
+  MissingHeadSearch(StoreOperation<?> operation, HashRange range, Consumer<List<String>> callback) {
+    this.range = range;
     this.operation = operation;
     this.callback = callback;
     store = operation.session.client.createScopedClient(operation::isActive);
@@ -47,13 +51,14 @@ final class MissingHeadSearch {
 
   void start() {
     operation.session.markerCoverage.readCoverage(
-        isComplete -> listKeys(new KeyListing(null), !isComplete));
+        isComplete -> listKeys(new KeyListing(range, null), !isComplete));
   }
 
   private void listKeys(KeyListing listing, boolean searchesLogs) {
     listing.readPage(
-        operation,
+        store,
         KeyListing.STORE_PAGE_SIZE,
+        operation::reportProgress,
         page -> {
           for (KeyListing.Entry entry : page.entries()) {
             if (!entry.hasHead()) {
@@ -121,6 +126,7 @@ final class MissingHeadSearch {
   private List<String> listUnseenKeys(LogImage image) {
     return image.getListings(image.getKeys()).stream()
         .map(LogImage.KeyListing::key)
+        .filter(range::containsKey)
         .filter(key -> Arrays.binarySearch(sortedHeadHashes, Text.computeHash(key)) < 0)
         .toList();
   }

@@ -10,7 +10,6 @@ import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.PacedStore;
 import io.orgledger.internal.store.StoreClient;
-import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -32,7 +31,6 @@ final class StoreSession {
   final StoredKeyLoader loader;
   final MarkerCoverage markerCoverage;
   final ChallengeIssuer challenges;
-  final Comparator<String> listingOrder;
 
   private final BooleanSupplier isStopped;
 
@@ -45,8 +43,6 @@ final class StoreSession {
   StoreSession(Scheduler scheduler, PacedStore store, BooleanSupplier isStopped) {
     this.store = store;
     this.isStopped = isStopped;
-    listingOrder =
-        Comparator.comparingInt(store::getShardIndex).thenComparing(Comparator.naturalOrder());
     client =
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
     challenges = new ChallengeIssuer(scheduler, client);

@@ -1,6 +1,7 @@
 package io.orgledger.internal.fsck;
 
 import com.google.protobuf.Parser;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Challenge;
 import io.orgledger.internal.proto.ClockRecord;
@@ -12,10 +13,8 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.TransferProbe;
 import java.io.IOException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Checks the logs, then the membership objects, then the keys. Confined to the scheduler's thread.
@@ -24,10 +23,10 @@ import java.util.stream.IntStream;
  * absent counts as missing only if a later read of the referrer still references it.
  */
 public final class BucketChecker {
-  /** Keys are listed by the first two digits of their hash, which bounds the names in memory. */
-  private static final int PARTITION_COUNT = 256;
+  private static final int MAX_LOG_CONCURRENCY = 8;
 
-  private static final int MAX_LISTING_COUNT = 8;
+  /** The share of {@code memoryBytes} for the indexes of logs. */
+  private static final int LOG_CACHE_DIVISOR = 3;
 
   private final CheckRun run;
   private final LogChecker logs;
@@ -47,7 +46,7 @@ public final class BucketChecker {
    * Prepares a check.
    *
    * @param parallelism keys checked at a time, at least 1
-   * @param memoryBytes the limit of a {@code MemoryBudget} for the pages and names being checked
+   * @param memoryBytes the limit of a {@code MemoryBudget} for the heads and pages being checked
    * @param collects whether to delete the objects that are reported as collectable
    */
   public BucketChecker(
@@ -58,7 +57,7 @@ public final class BucketChecker {
       boolean collects,
       Consumer<Finding> onFinding) {
     this.parallelism = parallelism;
-    run = new CheckRun(scheduler, store, collects, onFinding);
+    run = new CheckRun(scheduler, store, memoryBytes / LOG_CACHE_DIVISOR, collects, onFinding);
     logs = new LogChecker(run);
     keys = new KeyChecker(run, logs, memoryBytes);
   }
@@ -70,22 +69,26 @@ public final class BucketChecker {
     run.setNoProgressHandler(handler);
   }
 
+  /**
+   * Restricts the check to the keys of {@code range} and a share of the other objects, before it
+   * starts. Ranges that cover all keys also cover all of those objects.
+   */
+  public void setRange(HashRange range) {
+    run.range = range;
+  }
+
   public void start(Runnable onDone) {
+    Runnable checkKeys = () -> checkKeys(() -> new HistoryChecker(run).checkAll(onDone));
+    Runnable checkUnhashedObjects =
+        run.isFirstPartition() ? () -> checkMembers(() -> checkProbes(checkKeys)) : checkKeys;
     logs.checkAll(
-        getListingCount(),
-        () ->
-            checkMembers(
-                () ->
-                    checkProbes(() -> checkKeys(() -> new HistoryChecker(run).checkAll(onDone)))));
+        Math.min(MAX_LOG_CONCURRENCY, parallelism),
+        () -> logs.checkDiscoverable(checkUnhashedObjects));
   }
 
   public Totals getTotals() {
     return new Totals(
         run.keyCount, run.pageCount, run.logCount, run.runCount, run.damageCount, run.deletedCount);
-  }
-
-  private int getListingCount() {
-    return Math.min(MAX_LISTING_COUNT, parallelism);
   }
 
   private void checkMembers(Runnable onDone) {
@@ -109,13 +112,8 @@ public final class BucketChecker {
                 ObjectFormat.GENERATION,
                 MemberRecord.parser(),
                 checkChallenge);
-    logs.checkDiscoverable(
-        () ->
-            checkFrames(
-                ObjectNames.MEMBER_PREFIX,
-                ObjectFormat.MEMBER,
-                MemberRecord.parser(),
-                checkGenerations));
+    checkFrames(
+        ObjectNames.MEMBER_PREFIX, ObjectFormat.MEMBER, MemberRecord.parser(), checkGenerations);
   }
 
   /** Health probes reuse their one-byte objects, but a probe that stops can leave a large body. */
@@ -163,21 +161,12 @@ public final class BucketChecker {
         });
   }
 
-  /** The first partition runs alone, and shows how much memory the others need. */
   private void checkKeys(Runnable onDone) {
-    keys.checkPartition("00", parallelism, () -> checkOtherPartitions(onDone));
-  }
-
-  private void checkOtherPartitions(Runnable onDone) {
-    run.runAll(
-        IntStream.range(1, PARTITION_COUNT)
-            .mapToObj(partition -> HexFormat.of().toHexDigits((byte) partition))
-            .toList(),
-        getListingCount(),
-        (digits, next) -> keys.checkPartition(digits, parallelism / getListingCount(), next),
+    Runnable reportMissingHeads =
         () -> {
           logs.reportMissingHeads();
-          keys.checkUnpartitionedNames(onDone);
-        });
+          onDone.run();
+        };
+    new KeyInventory(run, parallelism, keys::checkKey, reportMissingHeads).advanceScan();
   }
 }

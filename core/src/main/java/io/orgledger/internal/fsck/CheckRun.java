@@ -3,7 +3,9 @@ package io.orgledger.internal.fsck;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore;
@@ -24,9 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
+  final LogReaderCache logReaders;
   private final UnreadableObjects unreadableObjects;
   private final boolean collects;
   private final Consumer<Finding> onFinding;
+  HashRange range = HashRange.ALL;
   long keyCount;
   long pageCount;
   long logCount;
@@ -35,18 +39,28 @@ final class CheckRun {
   long damageCount;
 
   CheckRun(
-      Scheduler scheduler, ObjectStore objects, boolean collects, Consumer<Finding> onFinding) {
+      Scheduler scheduler,
+      ObjectStore objects,
+      long logCacheBytes,
+      boolean collects,
+      Consumer<Finding> onFinding) {
     this.scheduler = scheduler;
     unreadableObjects =
         new UnreadableObjects(
             objects, scheduler, (name, reason) -> report(Finding.Kind.UNREADABLE, name, reason));
     store = new StoreClient(unreadableObjects, scheduler, () -> true);
+    logReaders = new LogReaderCache(store, logCacheBytes);
     this.collects = collects;
     this.onFinding = onFinding;
   }
 
   void setNoProgressHandler(Consumer<IOException> handler) {
     unreadableObjects.setNoProgressHandler(handler);
+  }
+
+  /** Returns whether this is the one partition that reports the objects with no hash. */
+  boolean isFirstPartition() {
+    return range.containsByte(0);
   }
 
   void report(Finding.Kind kind, String objectName, String detail) {
@@ -67,6 +81,10 @@ final class CheckRun {
 
   void reportCorruption(String objectName, CorruptObjectException exception) {
     report(Finding.Kind.CORRUPT, objectName, String.valueOf(exception.getMessage()));
+  }
+
+  void reportHeadlessPage(String pageName) {
+    report(Finding.Kind.UNREFERENCED, pageName, "its key has no head");
   }
 
   /** Reports {@code names} as collectable, and deletes them if this check collects. */
@@ -101,7 +119,7 @@ final class CheckRun {
   /**
    * Collects the probe objects among {@code names}, and passes the other names to {@code callback}.
    */
-  private void collectProbes(List<String> names, Consumer<List<String>> callback) {
+  void collectProbes(List<String> names, Consumer<List<String>> callback) {
     Map<Boolean, List<String>> namesByIsProbe =
         names.stream()
             .collect(partitioningBy(name -> ObjectKind.fromName(name) == ObjectKind.PROBE));

@@ -11,22 +11,33 @@ import io.orgledger.internal.proto.DueEntry;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each idle key with later work has its entry in the due index, or the due marker of
  * its import (safety rule 40).
  */
 final class DueEntryChecker {
-  private final CheckRun run;
+  /** Keys are checked in the order of their hashes, which is that of the index's partitions. */
+  private static final int MAX_CACHED_PARTITION_COUNT = 16;
 
+  private final CheckRun run;
   private final StoredKeyLoader loader;
 
-  /** An entry that an outdated state has was saved, so only a miss needs a current state. */
-  private final Map<String, KeyState> statesByIndexKey = new HashMap<>();
+  /**
+   * An entry that an outdated state has was saved, so only a miss needs a current state. The value
+   * is null for a partition that is absent or damaged.
+   */
+  private final Map<String, @Nullable KeyState> statesByIndexKey = new LinkedHashMap<>();
+
+  /** The lookups that share a running load of their partition. */
+  private final Map<String, List<Runnable>> waitersByIndexKey = new HashMap<>();
 
   private enum Lookup {
     FOUND,
@@ -47,6 +58,29 @@ final class DueEntryChecker {
       return;
     }
     DueEntry entry = DueIndex.createEntry(head.getKey(), head.getIdle());
+    String indexKey = DueIndex.getIndexKey(head.getKey());
+    Runnable check = () -> checkCachedEntry(head, entry, memory, onDone);
+    // The shared load may need the memory that this key holds.
+    if (statesByIndexKey.containsKey(indexKey) || memory.isHeld()) {
+      check.run();
+      return;
+    }
+    List<Runnable> waiters =
+        waitersByIndexKey.computeIfAbsent(indexKey, unused -> new ArrayList<>());
+    waiters.add(check);
+    if (waiters.size() == 1) {
+      loadPartition(
+          indexKey,
+          memory,
+          unused -> {
+            waitersByIndexKey.remove(indexKey);
+            waiters.forEach(Runnable::run);
+          });
+    }
+  }
+
+  private void checkCachedEntry(
+      Head head, DueEntry entry, ReadReservation memory, Runnable onDone) {
     KeyState cached = statesByIndexKey.get(DueIndex.getIndexKey(head.getKey()));
     Consumer<Lookup> onCachedLookup =
         lookup -> {
@@ -63,9 +97,19 @@ final class DueEntryChecker {
     }
   }
 
-  /** Frees the state that the keys share whose hash starts with {@code digits}. */
-  void forgetPartition(String digits) {
-    statesByIndexKey.remove(DueIndex.INDEX_KEYS.get(HexFormat.fromHexDigits(digits)));
+  private void loadPartition(
+      String indexKey, ReadReservation memory, Consumer<StoredKeyLoader.Result> callback) {
+    loader.load(
+        indexKey,
+        memory,
+        result -> {
+          statesByIndexKey.put(
+              indexKey, result instanceof StoredKeyLoader.Loaded loaded ? loaded.state() : null);
+          if (statesByIndexKey.size() > MAX_CACHED_PARTITION_COUNT) {
+            statesByIndexKey.remove(statesByIndexKey.keySet().iterator().next());
+          }
+          callback.accept(result);
+        });
   }
 
   /** Reads in the order in which the custody moves: the marker, the index, and the next round. */
@@ -92,13 +136,12 @@ final class DueEntryChecker {
   }
 
   private void findCurrentEntry(DueEntry entry, ReadReservation memory, Consumer<Lookup> callback) {
-    String indexKey = DueIndex.getIndexKey(entry.getKey());
-    loader.load(
-        indexKey,
+    loadPartition(
+        DueIndex.getIndexKey(entry.getKey()),
         memory,
         result -> {
           if (result instanceof StoredKeyLoader.Loaded loaded) {
-            statesByIndexKey.put(indexKey, loaded.state());
+
             findEntry(loaded.state(), entry, new PagePins(), callback);
           } else {
             callback.accept(

@@ -1,5 +1,6 @@
 package io.orgledger.internal.fsck;
 
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.history.ArchiveChecker;
 import io.orgledger.internal.history.HistoryNames;
 import java.util.List;
@@ -22,7 +23,13 @@ final class HistoryChecker implements ArchiveChecker.Listener {
 
   void checkAll(Runnable onDone) {
     run.runAll(
-        IntStream.range(0, HistoryNames.PARTITION_COUNT).boxed().toList(),
+        IntStream.range(0, HistoryNames.PARTITION_COUNT)
+            .filter(
+                index ->
+                    run.range.containsByte(
+                        index * HashRange.BYTE_VALUE_COUNT / HistoryNames.PARTITION_COUNT))
+            .boxed()
+            .toList(),
         MAX_PARTITION_CONCURRENCY,
         new ArchiveChecker(run.scheduler, run.store, this)::checkPartition,
         onDone);

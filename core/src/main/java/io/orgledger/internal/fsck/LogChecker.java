@@ -54,8 +54,20 @@ final class LogChecker {
             run.runAll(
                 groupRuns(names).entrySet(),
                 parallelism,
-                (log, next) -> checkLog(log.getKey(), log.getValue(), next),
+                (log, next) -> {
+                  if (isInPartition(log.getKey())) {
+                    checkLog(log.getKey(), log.getValue(), next);
+                  } else {
+                    checkedLogIds.add(log.getKey());
+                    readListings(log.getKey(), next);
+                  }
+                },
                 onDone));
+  }
+
+  /** One partition verifies a log's objects, but each needs its own keys in every log. */
+  private boolean isInPartition(long logId) {
+    return run.range.containsKey(ObjectNames.formatLogId(logId));
   }
 
   private Map<Long, List<String>> groupRuns(List<String> names) {
@@ -63,7 +75,9 @@ final class LogChecker {
     for (String name : names) {
       Matcher matcher = OBJECT_NAME.matcher(name);
       if (!matcher.matches()) {
-        run.report(Finding.Kind.UNREFERENCED, name, "not the name of a root or run");
+        if (run.isFirstPartition()) {
+          run.report(Finding.Kind.UNREFERENCED, name, "not the name of a root or run");
+        }
         continue;
       }
       long logId = Long.parseUnsignedLong(matcher.group(1), 16);
@@ -229,22 +243,32 @@ final class LogChecker {
   }
 
   private void readListings(long logId, Runnable onDone) {
-    new LogReader(logId, run.store)
+    run.logReaders
+        .getReader(logId)
         .readRecords(
             List.of(),
             result -> {
               if (result instanceof LogReader.Records records) {
-                for (LogImage.KeyListing listing :
-                    records.image().getListings(records.image().getKeys())) {
-                  unseenKeys.put(listing.key(), logId);
-                  logIdsWithKeys.add(logId);
+                if (records.image().getRoot().getState() != LogState.LOG_STATE_RETIRED) {
+                  addListings(logId, records.image());
                 }
-              } else {
+              } else if (isInPartition(logId)) {
                 String reason = ((LogReader.Unreadable) result).reason();
                 run.report(Finding.Kind.CORRUPT, ObjectNames.getRootName(logId), reason);
               }
               onDone.run();
             });
+  }
+
+  private void addListings(long logId, LogImage image) {
+    for (LogImage.KeyListing listing : image.getListings(image.getKeys())) {
+      if (run.range.containsKey(listing.key())) {
+        unseenKeys.put(listing.key(), logId);
+      }
+      if (isInPartition(logId)) {
+        logIdsWithKeys.add(logId);
+      }
+    }
   }
 
   /** Without its member object, nobody recovers a log, and its keys' timers do not fire. */
@@ -256,7 +280,9 @@ final class LogChecker {
             try {
               logIdsWithKeys.remove(MemberCodec.parseObjectName(name).logId());
             } catch (CorruptObjectException e) {
-              run.reportCorruption(name, e);
+              if (run.isFirstPartition()) {
+                run.reportCorruption(name, e);
+              }
             }
           }
           run.runAll(logIdsWithKeys, 1, this::reportUnlessRetired, onDone);

@@ -72,6 +72,34 @@ public final class StoredKeyLoader {
     loadHead(key, memory, callback, () -> checkMarker(key, memory, callback));
   }
 
+  /**
+   * Replays {@code stored} with the records that its log had when this loader first read it, and so
+   * without another request for the head or the root. False does not prove damage, since the head
+   * may have been replaced or the records may be large; {@link #load} decides that.
+   */
+  public void checkReplay(StoredHead stored, Consumer<Boolean> onReplayed) {
+    Consumer<Result> onState = result -> onReplayed.accept(result instanceof Loaded);
+    if (stored.head().getLogId() == 0) {
+      replayDeltas(stored, null, onState);
+      return;
+    }
+    Consumer<LogReader.Result> onRead =
+        result -> {
+          if (result instanceof LogReader.Records records) {
+            replayDeltas(stored, records, onState);
+          } else {
+            onReplayed.accept(false);
+          }
+        };
+    LogReader log = logs.getReader(stored.head().getLogId());
+    var queries = List.of(stored.getRecordQuery());
+    if (logs.hasImage(stored.head().getLogId())) {
+      log.readPrefixWhile(() -> true, queries, ReadReservation.MAX_UNRESERVED_BYTES, onRead);
+    } else {
+      log.readRecords(queries, ReadReservation.MAX_UNRESERVED_BYTES, onRead);
+    }
+  }
+
   private void loadHead(
       String key, ReadReservation memory, Consumer<Result> callback, Runnable onAbsent) {
     HeadPrefix.readHead(

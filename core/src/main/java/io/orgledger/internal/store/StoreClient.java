@@ -179,6 +179,11 @@ public final class StoreClient {
     return store.getFeatureLevel();
   }
 
+  /** See {@link ObjectStore#getShardIndex}. */
+  public int getShardIndex(String name) {
+    return store.getShardIndex(name);
+  }
+
   /** See {@link ObjectStore#getClockMillis}. */
   public long getClockMillis() {
     return store.getClockMillis();

@@ -1,12 +1,14 @@
-package io.orgledger.internal.direct;
+package io.orgledger.internal.head;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.orgledger.api.KeyPage;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Listed;
+import io.orgledger.internal.store.RangeListing;
+import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -21,29 +23,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges the listings of the heads and of the creation markers, so that it has the keys whose head
  * is deleted and those that have no marker yet. A cursor holds the last name returned, and the
- * store's token of a page of each listing. A listing is ordered by shard and then by name, so it
+ * store's token of a page of each listing. A listing has the order of {@link RangeListing}, so it
  * continues after that name even if the object no longer exists.
  */
-final class KeyListing {
-  static final int STORE_PAGE_SIZE = 1000;
+public final class KeyListing {
+  public static final int STORE_PAGE_SIZE = 1000;
 
   private static final int CHECKSUM_DIGITS = 16;
 
   private final Source heads = new Source(ObjectNames.HEAD_PREFIX);
   private final Source markers = new Source(ObjectNames.CREATION_MARKER_PREFIX);
+  private final HashRange range;
+  private final List<String> foreignNames = new ArrayList<>();
+  private boolean includesIndexKeys;
   private String lastName = "";
 
   /** The two listings are read at different times, so a new key can appear to have no head. */
-  record Entry(String key, boolean hasHead, boolean hasMarker) {}
+  public record Entry(String key, boolean hasHead, boolean hasMarker) {}
 
-  record Page(List<Entry> entries, @Nullable String nextCursor) {
-    KeyPage toKeyPage() {
-      return new KeyPage(entries.stream().map(Entry::key).toList(), nextCursor);
-    }
-  }
+  /** {@code foreignNames} are the objects since the previous page that belong to no key. */
+  public record Page(List<Entry> entries, List<String> foreignNames, @Nullable String nextCursor) {}
 
   /** A position in the listing of one prefix. */
-  private static final class Source {
+  private final class Source {
     final String prefix;
 
     /** The rest of the current page, as the names of the keys' heads. */
@@ -67,8 +69,9 @@ final class KeyListing {
       for (String name : page.names()) {
         String headName = ObjectNames.HEAD_PREFIX + name.substring(prefix.length());
         // A foreign object may be in any shard, so it has no position in that order.
-        if (ObjectNames.isHeadName(headName)
-            && !DueIndex.isIndexKey(ObjectNames.parseHeadName(headName))) {
+        if (!ObjectNames.isHeadName(headName)) {
+          foreignNames.add(name);
+        } else if (includesIndexKeys || !DueIndex.isIndexKey(ObjectNames.parseHeadName(headName))) {
           hasHadNames = true;
           if (skippedName.isEmpty() || order.compare(headName, skippedName) > 0) {
             skippedName = "";
@@ -99,7 +102,9 @@ final class KeyListing {
     }
   }
 
-  KeyListing(@Nullable String cursor) {
+  /** Lists the application's keys in {@code range}, from {@code cursor} or from the start. */
+  public KeyListing(HashRange range, @Nullable String cursor) {
+    this.range = range;
     if (cursor == null) {
       return;
     }
@@ -112,33 +117,47 @@ final class KeyListing {
     markers.needsPage = !fields[0].isEmpty();
   }
 
+  /** Returns a listing that also has the keys of the due index. */
+  public static KeyListing withIndexKeys(HashRange range) {
+    var listing = new KeyListing(range, null);
+    listing.includesIndexKeys = true;
+    return listing;
+  }
+
   /** Reads the next {@code limit} keys, or all that remain. */
-  void readPage(StoreOperation<?> operation, int limit, Consumer<Page> callback) {
-    continuePage(operation, limit, new ArrayList<>(), callback);
+  public void readPage(StoreClient store, int limit, Runnable onProgress, Consumer<Page> callback) {
+    continuePage(new RangeListing(store, range), limit, new ArrayList<>(), onProgress, callback);
   }
 
   private void continuePage(
-      StoreOperation<?> operation, int limit, List<Entry> entries, Consumer<Page> callback) {
-    Comparator<String> order = operation.session.listingOrder;
+      RangeListing listing,
+      int limit,
+      List<Entry> entries,
+      Runnable onProgress,
+      Consumer<Page> callback) {
+    Comparator<String> order = listing.getHeadOrder();
     while (entries.size() < limit && !heads.needsPage && !markers.needsPage && !isExhausted()) {
       entries.add(removeEntry(order));
     }
     if (entries.size() == limit || isExhausted()) {
-      callback.accept(new Page(entries, isExhausted() ? null : encodeCursor()));
+      var page =
+          new Page(entries, List.copyOf(foreignNames), isExhausted() ? null : encodeCursor());
+      foreignNames.clear();
+      callback.accept(page);
       return;
     }
     List<Source> pending = new ArrayList<>(List.of(heads, markers));
     pending.removeIf(source -> !source.needsPage);
     for (Source source : List.copyOf(pending)) {
-      operation.session.client.listPage(
+      listing.listPage(
           source.prefix,
           source.token,
           page -> {
             source.addPage(page, order);
             pending.remove(source);
-            if (pending.isEmpty() && operation.isActive()) {
-              operation.reportProgress();
-              continuePage(operation, limit, entries, callback);
+            if (pending.isEmpty()) {
+              onProgress.run();
+              continuePage(listing, limit, entries, onProgress, callback);
             }
           });
     }
@@ -172,7 +191,7 @@ final class KeyListing {
   }
 
   /** The checksum turns a damaged cursor into a clear error instead of a failing store request. */
-  private static String decodeCursor(String cursor) {
+  private String decodeCursor(String cursor) {
     String problem = "cursor is not one that a key listing returned";
     String text;
     try {
@@ -187,7 +206,9 @@ final class KeyListing {
     return position;
   }
 
-  private static String computeChecksum(String position) {
-    return HexFormat.of().toHexDigits(Text.computeHash(position));
+  /** Also covers the range, since the position means nothing in another one. */
+  private String computeChecksum(String position) {
+    String scope = range.equals(HashRange.ALL) ? "" : range.start() + "-" + range.end() + "\n";
+    return HexFormat.of().toHexDigits(Text.computeHash(scope + position));
   }
 }
