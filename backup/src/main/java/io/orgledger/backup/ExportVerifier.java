@@ -3,6 +3,8 @@ package io.orgledger.backup;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExportVerifier {
   private final Consumer<String> onProblem;
+  private final List<ExportPartition> partitions = new ArrayList<>();
   private Manifest actual = Manifest.EMPTY;
   private long lastLineNumber;
   private long firstAddedLineNumber;
   private long lossyRestoreMillis;
   private boolean manifestFound;
+  private boolean wholeManifestFound;
   private boolean format1Found;
 
   ExportVerifier(Consumer<String> onProblem) {
@@ -26,6 +30,15 @@ final class ExportVerifier {
   /** Returns whether the lines so far include one of an export. */
   boolean isExport() {
     return manifestFound || format1Found || lastLineNumber > 0;
+  }
+
+  /** Returns whether the lines include an export that is not partitioned. */
+  boolean hasWholeExport() {
+    return wholeManifestFound || format1Found;
+  }
+
+  List<ExportPartition> getPartitions() {
+    return partitions;
   }
 
   /** Returns whether a snapshot had no checksum. */
@@ -73,6 +86,12 @@ final class ExportVerifier {
     try {
       JsonFields fields = JsonFields.parseObject(part.json()).getObject(Manifest.MEMBER);
       Manifest expected = Manifest.parseManifest(fields);
+      ExportPartition partition = ExportPartition.parseMembers(fields);
+      if (partition == null) {
+        wholeManifestFound = true;
+      } else {
+        partitions.add(partition);
+      }
       if (fields.has(Manifest.LOSSY_RESTORE_MEMBER)) {
         lossyRestoreMillis =
             Math.max(lossyRestoreMillis, fields.getInteger(Manifest.LOSSY_RESTORE_MEMBER));

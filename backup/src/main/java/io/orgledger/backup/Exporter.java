@@ -1,6 +1,7 @@
 package io.orgledger.backup;
 
 import io.orgledger.api.KeyPage;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Totals.Count;
@@ -27,8 +28,9 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exports all organizations to one file. The output is {@code FILE.partial} until the listing has
- * ended and the manifest is written, so an interrupted export cannot be mistaken for a backup.
+ * Exports all organizations, or one partition of them, to one file. The output is {@code
+ * FILE.partial} until the listing has ended and the manifest is written, so an interrupted export
+ * cannot be mistaken for a backup.
  */
 public final class Exporter {
   /** The heap for the items of finished scans, whose encoding is up to six times as large. */
@@ -49,6 +51,8 @@ public final class Exporter {
   private final Set<String> unreadableOrgs = new HashSet<>();
   private long startedScanCount;
   private boolean isResumed;
+  private KeyPartition partition = KeyPartition.ALL;
+  private @Nullable String exportId;
   private long lossyRestoreMillis;
   private @Nullable DeliveryObserver deliveries;
 
@@ -86,11 +90,26 @@ public final class Exporter {
   }
 
   /**
-   * Exports cluster {@code clusterId} in the store that {@code source} names, from the start or
-   * from the last checkpoint.
+   * Exports only {@code partition}. An import accepts its file only together with those that have
+   * the same {@code exportId}.
    */
-  public Totals exportStore(String source, String clusterId, boolean resume)
+  public Exporter setPartition(KeyPartition partition, @Nullable String exportId) {
+    this.partition = partition;
+    this.exportId = exportId;
+    return this;
+  }
+
+  /**
+   * Exports cluster {@code clusterId} in the store that {@code store} names, from the start or from
+   * the last checkpoint.
+   */
+  public Totals exportStore(String store, String clusterId, boolean resume)
       throws IOException, InterruptedException {
+    ExportPartition origin =
+        partition.equals(KeyPartition.ALL)
+            ? null
+            : new ExportPartition(partition, clusterId, exportId);
+    String source = origin == null ? store : store + ", " + origin.describe();
     isResumed = resume;
     checkFileReplaceable(resume);
     try (PartialFile partial = new PartialFile(partialFile)) {
@@ -116,7 +135,7 @@ public final class Exporter {
       }
       start.writeFile(checkpointFile);
       channel.truncate(start.byteCount()).position(start.byteCount());
-      exportPages(start, channel);
+      exportPages(start, origin, channel);
       if (hasTimedOutOrg) {
         ExportCheckpoint.readFile(checkpointFile)
             .withIncompleteFile(channel.size())
@@ -190,20 +209,21 @@ public final class Exporter {
     return checkpoint;
   }
 
-  private void exportPages(ExportCheckpoint start, FileChannel channel)
+  private void exportPages(
+      ExportCheckpoint start, @Nullable ExportPartition origin, FileChannel channel)
       throws IOException, InterruptedException {
     OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 20);
     ExportOutput output = new ExportOutput(stream, start.manifest());
-    CompletableFuture<KeyPage> nextPage = reader.listKeys(start.cursor(), pageSize);
+    CompletableFuture<KeyPage> nextPage = reader.listKeys(partition, start.cursor(), pageSize);
     while (nextPage != null) {
       KeyPage page = nextPage.join();
       String cursor = page.nextCursor();
-      nextPage = cursor == null ? null : reader.listKeys(cursor, pageSize);
+      nextPage = cursor == null ? null : reader.listKeys(partition, cursor, pageSize);
       exportOrgs(page.keys(), output, start.totals());
       if (cursor == null) {
         reportMissingHeads(output, start.totals());
         checkCutConsistent(start, /* requiresAllKeys= */ start.totals().isComplete());
-        stream.write(output.getManifest().formatLine(start.totals(), lossyRestoreMillis));
+        stream.write(output.getManifest().formatLine(start.totals(), lossyRestoreMillis, origin));
       }
       stream.flush();
       channel.force(/* metaData= */ true);
@@ -224,7 +244,7 @@ public final class Exporter {
   }
 
   private void reportMissingHeads(ExportOutput output, Totals totals) throws IOException {
-    for (String org : reader.listKeysWithoutHead().join()) {
+    for (String org : reader.listKeysWithoutHead(partition).join()) {
       if (unreadableOrgs.contains(org)) {
         continue;
       }

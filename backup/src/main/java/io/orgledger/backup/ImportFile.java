@@ -1,6 +1,7 @@
 package io.orgledger.backup;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
@@ -8,12 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ImportFile {
   private final Path file;
   private final Format1Owner format1Owner;
-  private final Set<Long> repeatedOrgs = new HashSet<>();
+  private final KeyPartition partition;
+  private final Set<Long> repeatedOrgs;
   private final List<String> manifestProblems = new ArrayList<>();
   private final ExportVerifier verifier = new ExportVerifier(manifestProblems::add);
 
@@ -49,31 +49,28 @@ final class ImportFile {
   }
 
   /** Reads {@code file} once, for what depends on all of its lines. */
-  ImportFile(Path file, Format1Owner format1Owner) throws IOException {
+  ImportFile(Path file, Format1Owner format1Owner, KeyPartition partition) throws IOException {
     this.format1Owner = format1Owner;
     this.file = file;
-    // Sorts hashes, which take 16 MB for 2 million organizations.
-    LongStream.Builder builder = LongStream.builder();
-    readParts(
-        (problem, line) ->
-            MalformedLine.findOrgs(line).forEach(org -> builder.add(SnapshotFormat.hashOrg(org))),
-        (start, part) -> {
-          verifier.addLine(part);
-          if (part.kind() != Part.Kind.MANIFEST
-              && (previousPart == null || !part.followsPart(previousPart))) {
-            builder.add(SnapshotFormat.hashOrg(part.org()));
-          }
-          previousPart = part.withoutJson();
-        });
+    this.partition = partition;
+    try (var hashes = new RepeatedHashFinder()) {
+      readParts(
+          (problem, line) ->
+              MalformedLine.findOrgs(line)
+                  .forEach(org -> hashes.addHash(SnapshotFormat.hashOrg(org))),
+          (start, part) -> {
+            verifier.addLine(part);
+            if (part.kind() != Part.Kind.MANIFEST
+                && (previousPart == null || !part.followsPart(previousPart))) {
+              hashes.addHash(SnapshotFormat.hashOrg(part.org()));
+            }
+            previousPart = part.withoutJson();
+          });
+      repeatedOrgs = hashes.findRepeats();
+    }
     verifier.finishFile();
     if (hasFormat1Lines() && file.toString().endsWith(PartialFile.PARTIAL_SUFFIX)) {
       manifestProblems.add("the file's name is that of an interrupted export");
-    }
-    long[] hashes = builder.build().sorted().toArray();
-    for (int index = 1; index < hashes.length; index++) {
-      if (hashes[index] == hashes[index - 1]) {
-        repeatedOrgs.add(hashes[index]);
-      }
     }
   }
 
@@ -89,6 +86,14 @@ final class ImportFile {
     return verifier.isExport();
   }
 
+  boolean hasWholeExport() {
+    return verifier.hasWholeExport();
+  }
+
+  List<ExportPartition> getExportPartitions() {
+    return verifier.getPartitions();
+  }
+
   Format1Owner getFormat1Owner() {
     return format1Owner;
   }
@@ -101,7 +106,10 @@ final class ImportFile {
     return verifier.hasFormat1Lines();
   }
 
-  /** Passes each whole organization to {@code onOrg}, in the order of the file. */
+  /**
+   * Passes each whole organization of the partition to {@code onOrg}, in the order of the file.
+   * {@code onBadLine} gets the problems of all partitions.
+   */
   void readOrgs(Consumer<String> onBadLine, Consumer<Org> onOrg) throws IOException {
     OrgAssembler assembler =
         new OrgAssembler(
@@ -112,7 +120,7 @@ final class ImportFile {
                     org.first()
                         .formatProblem(
                             "the organization starts on several lines; merge them, or number them with part and more"));
-              } else {
+              } else if (partition.containsKey(org.first().org())) {
                 onOrg.accept(org);
               }
             });

@@ -61,6 +61,10 @@ final class ImportPass {
     return totals;
   }
 
+  long getProcessedCount() {
+    return processedCount.get();
+  }
+
   private void startImport(ImportFile file, ImportFile.Org org) {
     acquirePermits(1);
     Part first = org.first();

@@ -1,21 +1,29 @@
 package io.orgledger.backup;
 
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreWriter;
+import io.orgledger.backup.Totals.Count;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Imports a file. It keeps no checkpoint: the store records what was imported, so running it again
- * resumes it.
+ * Imports a file, or the files of a partitioned export. It keeps no checkpoint: the store records
+ * what was imported, so running it again resumes it.
  */
 public final class Importer {
   private final StoreAccessSettings settings;
   private final BackupListener listener;
   private final Format1Owner format1Owner;
+  private KeyPartition partition = KeyPartition.ALL;
   private boolean isFinalExport;
 
   public Importer(StoreAccessSettings settings, BackupListener listener) {
@@ -38,79 +46,141 @@ public final class Importer {
     return this;
   }
 
-  /** Validates and sums the organizations of {@code path}, without a store. */
-  public Totals checkFile(Path path) throws IOException {
-    return checkOrgs(openFile(path));
+  /** Imports only {@code partition}, and requires only the export's files that overlap it. */
+  public Importer setPartition(KeyPartition partition) {
+    this.partition = partition;
+    return this;
+  }
+
+  /** Validates and sums the organizations of {@code paths}, without a store. */
+  public Totals checkFiles(List<Path> paths) throws IOException {
+    return checkOrgs(openFiles(paths));
   }
 
   /**
    * Returns the totals of the organizations that this or an earlier run has imported.
    *
    * @param incompleteAllowed whether to import the intact organizations of a damaged export
-   * @throws IOException if the file is such an export otherwise; the store is then untouched
+   * @throws IOException if the files are such an export otherwise; the store is then untouched
    * @throws OrgledgerException if the store stops answering
    */
-  public Totals importFile(Path path, StoreLocation location, boolean incompleteAllowed)
+  public Totals importFiles(List<Path> paths, StoreLocation location, boolean incompleteAllowed)
       throws IOException {
-    ImportFile file = openFile(path);
-    if (!file.hasValidLine()) {
-      return checkOrgs(file);
+    List<ImportFile> files = openFiles(paths);
+    ImportFile first = files.get(0);
+    if (!first.hasValidLine()) {
+      return checkOrgs(files);
     }
-    if (file.isExport() && !incompleteAllowed && !isIntact(file)) {
+    if (first.isExport() && !incompleteAllowed && !isIntact(files)) {
       throw new IOException(
-          path
-              + " is a damaged or incomplete export, so nothing was imported;"
+          (files.size() == 1 ? first.getPath() + " is" : "the files are")
+              + " a damaged or incomplete export, so nothing was imported;"
               + " --allow-incomplete imports its intact organizations");
     }
-    try (StoreWriter writer = openWriter(file, location)) {
-      return new ImportPass(writer, settings.concurrency(), /* dryRun= */ false, listener)
-          .importOrgs(file);
+    try (StoreWriter writer = openWriter(files, location)) {
+      return importOrgs(files, writer, /* dryRun= */ false);
     }
   }
 
-  private StoreWriter openWriter(ImportFile file, StoreLocation location) {
-    if (!file.isExport()) {
+  private StoreWriter openWriter(List<ImportFile> files, StoreLocation location) {
+    if (!files.get(0).isExport()) {
       return StoreWriter.open(location, settings);
     }
+    Instant lossyRestoreTime =
+        files.stream()
+            .map(ImportFile::findLossyRestoreTime)
+            .filter(Objects::nonNull)
+            .max(Comparator.naturalOrder())
+            .orElse(null);
     return isFinalExport
-        ? StoreWriter.openForMove(location, settings, file.findLossyRestoreTime())
+        ? StoreWriter.openForMove(location, settings, lossyRestoreTime)
         : StoreWriter.openForRestore(location, settings);
   }
 
-  private ImportFile openFile(Path path) throws IOException {
-    ImportFile file = new ImportFile(path, format1Owner);
-    if (file.hasFormat1Lines()) {
-      listener.onProblem(
-          "warning: an export of format 1 has no checksums and no manifest, so missing lines and"
-              + " some damage cannot be detected; compare the totals with those of the export");
+  private List<ImportFile> openFiles(List<Path> paths) throws IOException {
+    List<ImportFile> files = new ArrayList<>();
+    for (Path path : paths) {
+      ImportFile file = new ImportFile(path, format1Owner, partition);
+      // Only the manifests of partitions show that no organization is split between two files.
+      if (paths.size() > 1 && (!file.isExport() || file.hasWholeExport())) {
+        throw new IOException(path + " is not a partition of an export, so import it by itself");
+      }
+      if (file.hasFormat1Lines()) {
+        listener.onProblem(
+            "warning: an export of format 1 has no checksums and no manifest, so missing lines and"
+                + " some damage cannot be detected; compare the totals with those of the export");
+      }
+      files.add(file);
     }
-    return file;
+    return files;
   }
 
-  private boolean isIntact(ImportFile file) throws IOException {
-    if (file.hasFormat1Lines()) {
-      return checkOrgs(file).isComplete();
+  private boolean isIntact(List<ImportFile> files) throws IOException {
+    if (files.get(0).hasFormat1Lines()) {
+      return checkOrgs(files).isComplete();
     }
     // The checksums prove the content, so no state needs to be built.
-    AtomicBoolean intact = new AtomicBoolean(true);
-    file.readOrgs(
-        problem -> {
-          intact.set(false);
-          listener.onProblem(problem);
-        },
-        parts -> {});
+    AtomicBoolean intact = new AtomicBoolean(reportPartitionProblems(files) == 0);
+    for (ImportFile file : files) {
+      BackupListener fileListener = createListener(files, file, /* earlierOrgCount= */ 0);
+      file.readOrgs(
+          problem -> {
+            intact.set(false);
+            fileListener.onProblem(problem);
+          },
+          parts -> {});
+    }
     return intact.get();
   }
 
-  private Totals checkOrgs(ImportFile file) throws IOException {
+  /** Returns the number of problems. */
+  private int reportPartitionProblems(List<ImportFile> files) {
+    List<String> problems =
+        ExportPartition.listProblems(
+            files.stream().flatMap(file -> file.getExportPartitions().stream()).toList(),
+            partition);
+    problems.forEach(listener::onProblem);
+    return problems.size();
+  }
+
+  private Totals checkOrgs(List<ImportFile> files) throws IOException {
     try (StoreWriter writer = StoreWriter.openDryRun(settings)) {
-      Totals totals =
-          new ImportPass(writer, settings.concurrency(), /* dryRun= */ true, listener)
-              .importOrgs(file);
-      if (!file.hasValidLine() && totals.isComplete()) {
-        throw new IOException(file.getPath() + " has no organization");
+      Totals totals = importOrgs(files, writer, /* dryRun= */ true);
+      if (!files.get(0).hasValidLine() && totals.isComplete()) {
+        throw new IOException(files.get(0).getPath() + " has no organization");
       }
       return totals;
     }
+  }
+
+  private Totals importOrgs(List<ImportFile> files, StoreWriter writer, boolean dryRun)
+      throws IOException {
+    Totals totals = new Totals();
+    totals.addCount(Count.BAD_LINES, reportPartitionProblems(files));
+    long processedCount = 0;
+    for (ImportFile file : files) {
+      var pass =
+          new ImportPass(
+              writer, settings.concurrency(), dryRun, createListener(files, file, processedCount));
+      totals.addTotals(pass.importOrgs(file));
+      processedCount += pass.getProcessedCount();
+    }
+    return totals;
+  }
+
+  /** Returns a listener whose problems name {@code file} if there are several. */
+  private BackupListener createListener(
+      List<ImportFile> files, ImportFile file, long earlierOrgCount) {
+    return new BackupListener() {
+      @Override
+      public void onProblem(String message) {
+        listener.onProblem(files.size() == 1 ? message : file.getPath() + ": " + message);
+      }
+
+      @Override
+      public void onProgress(long orgCount) {
+        listener.onProgress(earlierOrgCount + orgCount);
+      }
+    };
   }
 }

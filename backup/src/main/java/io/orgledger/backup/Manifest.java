@@ -3,6 +3,7 @@ package io.orgledger.backup;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the last line of an export says about the lines before it. Both values are sums, so the
@@ -41,11 +42,15 @@ record Manifest(long lineCount, long checksumSum) {
    * Returns the last line. The counts of organizations are only for a person who reads it.
    *
    * @param lossyRestoreMillis the time of the latest lossy restore into the exported cluster, or 0
+   * @param partition null for an export of all organizations
    */
-  byte[] formatLine(Totals totals, long lossyRestoreMillis) {
+  byte[] formatLine(Totals totals, long lossyRestoreMillis, @Nullable ExportPartition partition) {
     JsonWriter json = putMembers(new JsonWriter().beginObject().beginObject(MEMBER));
     if (lossyRestoreMillis != 0) {
       json.putNumber(LOSSY_RESTORE_MEMBER, lossyRestoreMillis);
+    }
+    if (partition != null) {
+      partition.putMembers(json);
     }
     json.putNumber("exported_orgs", totals.getCount(Totals.Count.EXPORTED_ORGS))
         .putNumber("unreadable_orgs", totals.getCount(Totals.Count.UNREADABLE_ORGS));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.StoreWriter;
@@ -134,6 +135,6 @@ class ImportPassTest {
           public void onProgress(long orgCount) {}
         };
     return new ImportPass(writer, concurrency, /* dryRun= */ false, listener)
-        .importOrgs(new ImportFile(path, Format1Owner.INFERRED));
+        .importOrgs(new ImportFile(path, Format1Owner.INFERRED, KeyPartition.ALL));
   }
 }

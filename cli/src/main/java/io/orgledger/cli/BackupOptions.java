@@ -6,7 +6,6 @@ import io.orgledger.backup.BackupListener;
 import io.orgledger.backup.Totals;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -14,8 +13,6 @@ import picocli.CommandLine.Spec;
 
 /** The flags and the output that import and export share, for use as a {@code @Mixin}. */
 final class BackupOptions implements BackupListener {
-  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   @Option(
       names = "--concurrency",
       defaultValue = "256",
@@ -44,8 +41,7 @@ final class BackupOptions implements BackupListener {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  private final long startNanos = System.nanoTime();
-  private long lastProgressNanos = startNanos;
+  private final ProgressPrinter progress = new ProgressPrinter();
 
   StoreAccessSettings getSettings() {
     Flags.checkRange(spec, "--concurrency", 1, 10_000);
@@ -59,18 +55,8 @@ final class BackupOptions implements BackupListener {
   }
 
   @Override
-  public synchronized void onProgress(long orgCount) {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
-      lastProgressNanos = nowNanos;
-      spec.commandLine()
-          .getErr()
-          .println(
-              orgCount
-                  + " organizations after "
-                  + TimeUnit.NANOSECONDS.toSeconds(nowNanos - startNanos)
-                  + " s");
-    }
+  public void onProgress(long orgCount) {
+    progress.reportCount(spec.commandLine().getErr(), orgCount, "organizations");
   }
 
   /** Prints {@code totals}, and returns the exit code. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.api.Empty;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.Query;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
@@ -28,6 +29,7 @@ final class ExportBarrier implements DeliveryObserver, AutoCloseable {
 
   private final StoreLocation location;
   private final StoreReader reader;
+  private final KeyPartition partition;
   private final BackupListener listener;
 
   /** Chosen at the first digest, so that a later rise of the feature level hides no delivery. */
@@ -35,7 +37,9 @@ final class ExportBarrier implements DeliveryObserver, AutoCloseable {
 
   private @Nullable DeliveryBarrierLease lease;
 
-  ExportBarrier(StoreLocation location, StoreReader reader, BackupListener listener) {
+  ExportBarrier(
+      StoreLocation location, StoreReader reader, KeyPartition partition, BackupListener listener) {
+    this.partition = partition;
     this.location = location;
     this.reader = reader;
     this.listener = listener;
@@ -44,6 +48,14 @@ final class ExportBarrier implements DeliveryObserver, AutoCloseable {
   @Override
   public long readDigest(boolean requiresAllKeys) throws IOException, InterruptedException {
     ClusterRecord cluster = Bucket.readRecord(location);
+    // A transfer between the runs of two partitions would change no digest during either.
+    if (cluster.getHasInternalOutboxes() && !partition.equals(KeyPartition.ALL)) {
+      throw new IOException(
+          "the cluster has internal outboxes, so separate partitions are not a consistent cut, and a"
+              + " restore could lose or double a transfer; export without --partition, or add"
+              + " --independent-keys if no outbox writes to a key or no replica runs until all"
+              + " partitions have ended");
+    }
     if (versionQuery == null) {
       boolean hasLevel3 =
           FeatureLevelStore.getLevel(cluster).isAtLeast(FeatureLevel.LEVEL_3)

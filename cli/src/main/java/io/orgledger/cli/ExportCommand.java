@@ -1,5 +1,6 @@
 package io.orgledger.cli;
 
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Exporter;
 import io.orgledger.internal.bucket.Bucket;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +33,7 @@ final class ExportCommand implements Callable<Integer> {
 
   @Mixin StoreOptions store;
   @Mixin BackupOptions backup;
+  @Mixin PartitionOption partitionOption;
 
   @Parameters(paramLabel = "FILE", description = "A new file. It is FILE.partial until the end.")
   Path file;
@@ -46,14 +49,23 @@ final class ExportCommand implements Callable<Integer> {
       description = "Let all outboxes run. A restore may lose or double a transfer between keys.")
   boolean hasIndependentKeys;
 
+  @Option(
+      names = "--export-id",
+      paramLabel = "NAME",
+      description =
+          "A name that the partitions of one export share, so that import refuses a file of another.")
+  @Nullable String exportId;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    KeyPartition partition = partitionOption.getPartition();
     ClusterRecord cluster = Bucket.readRecord(store.getLocation());
     String clusterId = HexFormat.of().toHexDigits(cluster.getClusterId());
     try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings());
-        var barrier = new ExportBarrier(store.getLocation(), reader, backup)) {
+        var barrier = new ExportBarrier(store.getLocation(), reader, partition, backup)) {
       return backup.reportTotals(
           new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
+              .setPartition(partition, exportId)
               .setLossyRestoreMillis(cluster.getLastLossyImportMillis())
               .setDeliveryObserver(hasIndependentKeys ? null : barrier)
               .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));

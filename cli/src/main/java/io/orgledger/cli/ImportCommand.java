@@ -9,6 +9,7 @@ import io.orgledger.backup.Totals.Count;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,9 +34,13 @@ import picocli.CommandLine.Spec;
 final class ImportCommand implements Callable<Integer> {
   @Mixin StoreOptions store;
   @Mixin BackupOptions backup;
+  @Mixin PartitionOption partitionOption;
 
-  @Parameters(paramLabel = "FILE", description = "JSON Lines in UTF-8.")
-  Path file;
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "JSON Lines in UTF-8: one file, or the partitions of an export.")
+  List<Path> files;
 
   @Option(
       names = "--dry-run",
@@ -67,15 +72,21 @@ final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     StoreLocation location = store.getLocation();
-    Flags.checkUsage(
-        spec, Files.isRegularFile(file), "FILE must be an existing regular file, got " + file);
+    for (Path file : files) {
+      Flags.checkUsage(
+          spec, Files.isRegularFile(file), "FILE must be an existing regular file, got " + file);
+    }
     if (dryRun && location.getClusterId() != null) {
       StoreReader.open(location).close();
     }
     Importer importer =
-        new Importer(backup.getSettings(), backup, format1Owner).setFinalExport(isFinalExport);
+        new Importer(backup.getSettings(), backup, format1Owner)
+            .setPartition(partitionOption.getPartition())
+            .setFinalExport(isFinalExport);
     Totals totals =
-        dryRun ? importer.checkFile(file) : importer.importFile(file, location, incompleteAllowed);
+        dryRun
+            ? importer.checkFiles(files)
+            : importer.importFiles(files, location, incompleteAllowed);
     if (!dryRun
         && totals.getCount(Count.CREATED_ORGS) + totals.getCount(Count.ALREADY_IMPORTED_ORGS) > 0) {
       spec.commandLine()

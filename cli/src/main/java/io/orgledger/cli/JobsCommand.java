@@ -33,6 +33,7 @@ final class JobsCommand implements Callable<Integer> {
       List.of("org", "kind", "id", "status", "invoice_id", "last_error");
 
   @Mixin ApiOptions options;
+  @Mixin PartitionOption partitionOption;
 
   @Option(
       names = "--status",
@@ -95,7 +96,7 @@ final class JobsCommand implements Callable<Integer> {
                 + ", parked collections skipped "
                 + (skippedCount + writer.getUnconfirmedCount()));
       }
-      unreadableCount += api.reportLostHeads(err, Set.of());
+      unreadableCount += api.reportLostHeads(partitionOption.getPartition(), err, Set.of());
       return outcome.failureCount() + unreadableCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }
@@ -103,9 +104,11 @@ final class JobsCommand implements Callable<Integer> {
   private void readItems(ReplicaApi api, String listing, ItemHandler handler)
       throws IOException, InterruptedException {
     String filter = "&status=" + String.join(",", statuses);
-    api.readPages(
+    api.scanFleet(
         "/v1/" + listing,
+        partitionOption.getPartition(),
         filter,
+        spec.commandLine().getErr(),
         page -> {
           Set<String> incompleteOrgs = new LinkedHashSet<>();
           page.path("incomplete_orgs").forEach(org -> incompleteOrgs.add(org.asText()));

@@ -1,7 +1,9 @@
 package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.KeyPartition;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Spec;
     footer = {"", "Example:", "  orgledger orgs --url http://127.0.0.1:8001 --paused"})
 final class OrgsCommand implements Callable<Integer> {
   @Mixin ApiOptions options;
+  @Mixin PartitionOption partitionOption;
 
   @Option(names = "--paused", description = "Leave out the organizations that are not paused.")
   boolean pausedOnly;
@@ -28,6 +31,8 @@ final class OrgsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    KeyPartition partition = partitionOption.getPartition();
+    PrintWriter err = spec.commandLine().getErr();
     var printer =
         new ListingPrinter(
             spec.commandLine().getOut(),
@@ -35,9 +40,11 @@ final class OrgsCommand implements Callable<Integer> {
             "orgs",
             List.of("org", "round", "version", "paused"));
     ReplicaApi api = options.openApi();
-    api.readPages(
+    api.scanFleet(
         "/v1/orgs",
+        partition,
         "",
+        err,
         page -> {
           for (JsonNode org : page.path("orgs")) {
             if (!pausedOnly || org.path("paused").asBoolean(true)) {
@@ -46,8 +53,6 @@ final class OrgsCommand implements Callable<Integer> {
           }
         });
     printer.endListing();
-    return api.reportLostHeads(spec.commandLine().getErr(), Set.of()) == 0
-        ? ExitCode.OK
-        : ExitCode.SOFTWARE;
+    return api.reportLostHeads(partition, err, Set.of()) == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.orgledger.api.KeyPartition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,11 +97,35 @@ final class ReplicaApi {
     }
   }
 
+  /** Like {@link #readPages}, for a listing of all organizations. Prints its progress. */
+  void scanFleet(
+      String path, KeyPartition partition, String filter, PrintWriter err, PageHandler handler)
+      throws IOException, InterruptedException {
+    var progress = new ProgressPrinter();
+    var pageCount = new AtomicLong();
+    readPages(
+        path,
+        filter + formatPartition("&", partition),
+        page -> {
+          handler.handlePage(page);
+          progress.reportCount(err, pageCount.incrementAndGet(), "pages of " + path);
+        });
+  }
+
+  /** Omits the default, since a replica of release 0.2.0 refuses the parameter. */
+  private static String formatPartition(String separator, KeyPartition partition) {
+    return partition.equals(KeyPartition.ALL) ? "" : separator + "partition=" + partition;
+  }
+
   /** Returns the organizations whose heads are deleted. */
-  List<String> listLostHeads(PrintWriter err) throws IOException, InterruptedException {
+  List<String> listLostHeads(KeyPartition partition, PrintWriter err)
+      throws IOException, InterruptedException {
     try {
       JsonNode answer =
-          sendRequest(newRequest("/v1/lost-heads").timeout(LOST_HEADS_TIMEOUT).build());
+          sendRequest(
+              newRequest("/v1/lost-heads" + formatPartition("?", partition))
+                  .timeout(LOST_HEADS_TIMEOUT)
+                  .build());
       return answer.path("orgs").valueStream().map(JsonNode::asText).toList();
     } catch (ProblemException e) {
       if (!e.code.equals("not_found")) {
@@ -112,10 +138,10 @@ final class ReplicaApi {
   }
 
   /** Prints {@link #listLostHeads} without {@code excludedOrgs}, and returns their count. */
-  int reportLostHeads(PrintWriter err, Set<String> excludedOrgs)
+  int reportLostHeads(KeyPartition partition, PrintWriter err, Set<String> excludedOrgs)
       throws IOException, InterruptedException {
     List<String> orgs =
-        listLostHeads(err).stream().filter(org -> !excludedOrgs.contains(org)).toList();
+        listLostHeads(partition, err).stream().filter(org -> !excludedOrgs.contains(org)).toList();
     orgs.forEach(org -> err.println(TextOutput.escapeText(org) + ": its head is absent"));
     return orgs.size();
   }

@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.client.OrgledgerClient;
@@ -128,7 +129,10 @@ final class ResumeCommand implements Callable<Integer> {
         resumeIfPaused(writer, org, excluded);
       }
       BulkWriter.Outcome outcome = writer.awaitOutcome();
-      int lostCount = allRequested ? api.reportLostHeads(spec.commandLine().getErr(), excluded) : 0;
+      int lostCount =
+          allRequested
+              ? api.reportLostHeads(KeyPartition.ALL, spec.commandLine().getErr(), excluded)
+              : 0;
       return new BulkWriter.Outcome(outcome.successCount(), outcome.failureCount() + lostCount);
     }
   }
@@ -179,7 +183,8 @@ final class ResumeCommand implements Callable<Integer> {
           "/v1/orgs",
           "",
           page -> isListed.compareAndSet(false, page.findValuesAsText("org").contains(org)));
-      return isListed.get() || api.listLostHeads(spec.commandLine().getErr()).contains(org)
+      return isListed.get()
+              || api.listLostHeads(KeyPartition.ALL, spec.commandLine().getErr()).contains(org)
           ? PauseState.UNREADABLE
           : PauseState.ABSENT;
     }

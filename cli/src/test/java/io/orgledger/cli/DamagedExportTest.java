@@ -224,7 +224,7 @@ class DamagedExportTest {
         };
     Path file = Files.write(directory.resolve("damaged.jsonl"), content);
     boolean complete =
-        new Importer(StoreAccessSettings.DEFAULT, listener).checkFile(file).isComplete();
+        new Importer(StoreAccessSettings.DEFAULT, listener).checkFiles(List.of(file)).isComplete();
     return complete ? List.of() : problems;
   }
 }

@@ -26,6 +26,10 @@ public record HashRange(int start, int end) {
     return containsByte((int) Text.computeHash(key) >>> 24);
   }
 
+  public boolean overlapsRange(HashRange other) {
+    return start < other.end && other.start < end;
+  }
+
   /** Returns the fewest prefixes of hexadecimal hashes that cover this range, in order. */
   public List<String> listPrefixes() {
     if (equals(ALL)) {

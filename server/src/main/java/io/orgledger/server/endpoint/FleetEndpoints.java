@@ -1,6 +1,7 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Empty;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
@@ -65,22 +66,24 @@ final class FleetEndpoints {
   void addRoutes(HttpRouter router) {
     router
         .addRoute("GET", "/v1/orgs", this::listOrgs)
-        .allowParameters("limit", "scan_limit", "cursor");
+        .allowParameters("limit", "scan_limit", "cursor", "partition");
     router
         .addRoute("GET", "/v1/jobs", exchange -> listItems(exchange, JobEndpoints.JOB_LISTING))
-        .allowParameters("limit", "scan_limit", "cursor", "status");
+        .allowParameters("limit", "scan_limit", "cursor", "partition", "status");
     router
         .addRoute(
             "GET", "/v1/deliveries", exchange -> listItems(exchange, JobEndpoints.DELIVERY_LISTING))
-        .allowParameters("limit", "scan_limit", "cursor", "status");
-    router.addRoute("GET", "/v1/lost-heads", this::listLostHeads);
+        .allowParameters("limit", "scan_limit", "cursor", "partition", "status");
+    router.addRoute("GET", "/v1/lost-heads", this::listLostHeads).allowParameters("partition");
   }
 
   /** The other listings do not name the cause, and omit those that have no creation marker. */
   private void listLostHeads(Exchange exchange) {
     refuseIfUnready();
+    KeyPartition partition = Paging.getPartition(exchange);
     Reservation reservation = reserveScanMemory(MAX_SCAN_LIMIT);
-    CompletableFuture<List<String>> search = replica.getStoreReader().listKeysWithoutHead();
+    CompletableFuture<List<String>> search =
+        replica.getStoreReader().listKeysWithoutHead(partition);
     CompletableFuture<List<String>> result = search.copy();
     Consumer<Problem> aborter = result::completeExceptionally;
     scanAborters.add(aborter);
@@ -187,6 +190,7 @@ final class FleetEndpoints {
       BiFunction<String, @Nullable T, OrgItems> renderer,
       BiConsumer<JsonWriter, List<OrgItems>> putMembers) {
     refuseIfUnready();
+    KeyPartition partition = Paging.getPartition(exchange);
     String cursor = Paging.getCursor(exchange);
     int limit =
         exchange.getPositiveParameter("scan_limit", Paging.getLimit(exchange), MAX_SCAN_LIMIT);
@@ -204,6 +208,7 @@ final class FleetEndpoints {
               var scan =
                   new FleetScan<T>(
                       replica.getStoreReader(),
+                      partition,
                       reader,
                       renderer,
                       eventLoop,

@@ -1,6 +1,7 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.KeyPage;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.StoreReader;
 import io.orgledger.server.http.Problem;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class FleetScan<T> {
   private static final int ASSUMED_RESULT_BYTES = MAX_PAGE_BYTES / 8;
 
   private final StoreReader store;
+  private final KeyPartition partition;
   private final Function<String, CompletableFuture<T>> reader;
   private final BiFunction<String, @Nullable T, OrgItems> renderer;
   private final Executor eventLoop;
@@ -64,11 +66,13 @@ final class FleetScan<T> {
   /** {@code renderer} gets null for an organization that could not be read. */
   FleetScan(
       StoreReader store,
+      KeyPartition partition,
       Function<String, CompletableFuture<T>> reader,
       BiFunction<String, @Nullable T, OrgItems> renderer,
       Executor eventLoop,
       IntSupplier maxPendingCount) {
     this.store = store;
+    this.partition = partition;
     this.reader = reader;
     this.renderer = renderer;
     this.eventLoop = eventLoop;
@@ -149,7 +153,7 @@ final class FleetScan<T> {
   private void listOrgs(@Nullable String listCursor, int limit, Consumer<KeyPage> receiver) {
     CompletableFuture<KeyPage> page;
     try {
-      page = store.listKeys(listCursor, limit);
+      page = store.listKeys(partition, listCursor, limit);
     } catch (IllegalArgumentException malformedCursor) {
       page = CompletableFuture.failedFuture(Paging.newCursorError());
     }

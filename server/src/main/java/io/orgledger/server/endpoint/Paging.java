@@ -2,6 +2,7 @@ package io.orgledger.server.endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.Query;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.proto.Page;
@@ -68,6 +69,19 @@ final class Paging {
           .toString();
     } catch (IllegalArgumentException | CharacterCodingException e) {
       throw newCursorError();
+    }
+  }
+
+  static KeyPartition getPartition(Exchange exchange) {
+    String text = exchange.getQueryParameter("partition");
+    if (text == null) {
+      return KeyPartition.ALL;
+    }
+    try {
+      return KeyPartition.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException(
+          "partition", "be I/N, with N from 1 to 256 and I at most N", text);
     }
   }
 

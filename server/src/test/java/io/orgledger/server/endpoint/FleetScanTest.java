@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.KeyPage;
+import io.orgledger.api.KeyPartition;
 import io.orgledger.api.StoreReader;
 import io.orgledger.server.endpoint.FleetScan.OrgItems;
 import java.lang.reflect.Proxy;
@@ -82,9 +83,10 @@ class FleetScanTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {StoreReader.class},
-                (proxy, method, arguments) -> listKeys((String) arguments[0], (int) arguments[1]));
+                (proxy, method, arguments) -> listKeys((String) arguments[1], (int) arguments[2]));
     return new FleetScan<>(
         store,
+        KeyPartition.ALL,
         reader,
         (org, items) -> new OrgItems(org, items == null ? new byte[0] : items, items != null),
         tasks::add,
