@@ -31,7 +31,7 @@ class SnapshotSpoolTest {
       }
       spool.onEnd();
       Totals totals = spool.writeLines(output);
-      bytes.write(output.getManifest().formatLine(totals, 0));
+      bytes.write(output.getManifest().formatLine(totals, 0, null));
     }
     assertThat(queueBytes.availablePermits()).isEqualTo(limitBytes);
     return bytes.toByteArray();
