@@ -58,8 +58,7 @@ final class LogChecker {
                   if (isInPartition(log.getKey())) {
                     checkLog(log.getKey(), log.getValue(), next);
                   } else {
-                    checkedLogIds.add(log.getKey());
-                    readListings(log.getKey(), next);
+                    readListingsUnlessRetired(log.getKey(), next);
                   }
                 },
                 onDone));
@@ -242,6 +241,28 @@ final class LogChecker {
     return body.substring(offset, offset + length);
   }
 
+  /** For a log of another partition, which reports its damage. */
+  private void readListingsUnlessRetired(long logId, Runnable onDone) {
+    checkedLogIds.add(logId);
+    run.getObject(
+        ObjectNames.getRootName(logId),
+        found -> {
+          if (found != null && isUnretiredRoot(logId, found.body())) {
+            readListings(logId, onDone);
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  private static boolean isUnretiredRoot(long logId, ByteString body) {
+    try {
+      return ObjectFormat.decodeRoot(logId, body).getState() != LogState.LOG_STATE_RETIRED;
+    } catch (CorruptObjectException e) {
+      return false;
+    }
+  }
+
   private void readListings(long logId, Runnable onDone) {
     run.logReaders
         .getReader(logId)
@@ -249,9 +270,7 @@ final class LogChecker {
             List.of(),
             result -> {
               if (result instanceof LogReader.Records records) {
-                if (records.image().getRoot().getState() != LogState.LOG_STATE_RETIRED) {
-                  addListings(logId, records.image());
-                }
+                addListings(logId, records.image());
               } else if (isInPartition(logId)) {
                 String reason = ((LogReader.Unreadable) result).reason();
                 run.report(Finding.Kind.CORRUPT, ObjectNames.getRootName(logId), reason);

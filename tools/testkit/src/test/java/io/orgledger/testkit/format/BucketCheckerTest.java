@@ -254,6 +254,27 @@ class BucketCheckerTest {
   }
 
   @Test
+  void readsEachHeadOnce() {
+    SimulatedProcess process = bucket.world.startProcess("fsck");
+    List<String> readNames = new ArrayList<>();
+    ObjectStore store =
+        new ForwardingObjectStore(new InMemoryObjectStore(bucket.objects, process::execute, 1000)) {
+          @Override
+          public void get(GetRequest request, Consumer<GetResult> callback) {
+            readNames.add(request.name());
+            delegate.get(request, callback);
+          }
+        };
+
+    new BucketChecker(process, store, 16, 64 << 20, false, finding -> {}).start(() -> {});
+    bucket.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(readNames)
+        .filteredOn(ObjectNames::isHeadName)
+        .containsExactlyInAnyOrderElementsOf(listNames(ObjectNames.HEAD_PREFIX));
+  }
+
+  @Test
   void namesEachObjectWhoseGetsFail() {
     for (String name : List.of(HEAD, listNames(ObjectNames.getPagePrefix(KEY)).get(0))) {
       SimulatedProcess process = bucket.world.startProcess("fsck " + name);
