@@ -3,6 +3,7 @@ package io.orgledger.internal.fsck;
 import com.google.protobuf.Parser;
 import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.proto.Challenge;
 import io.orgledger.internal.proto.ClockRecord;
 import io.orgledger.internal.proto.MemberRecord;
@@ -57,9 +58,10 @@ public final class BucketChecker {
       boolean collects,
       Consumer<Finding> onFinding) {
     this.parallelism = parallelism;
-    run = new CheckRun(scheduler, store, memoryBytes / LOG_CACHE_DIVISOR, collects, onFinding);
-    logs = new LogChecker(run);
-    keys = new KeyChecker(run, logs, memoryBytes);
+    run = new CheckRun(scheduler, store, collects, onFinding);
+    var logReaders = new LogReaderCache(run.store, memoryBytes / LOG_CACHE_DIVISOR);
+    logs = new LogChecker(run, logReaders);
+    keys = new KeyChecker(run, logs, logReaders, memoryBytes);
   }
 
   /**

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
-  final LogReaderCache logReaders;
+
   private final UnreadableObjects unreadableObjects;
   private final boolean collects;
   private final Consumer<Finding> onFinding;
@@ -39,17 +38,14 @@ final class CheckRun {
   long damageCount;
 
   CheckRun(
-      Scheduler scheduler,
-      ObjectStore objects,
-      long logCacheBytes,
-      boolean collects,
-      Consumer<Finding> onFinding) {
+      Scheduler scheduler, ObjectStore objects, boolean collects, Consumer<Finding> onFinding) {
+
     this.scheduler = scheduler;
     unreadableObjects =
         new UnreadableObjects(
             objects, scheduler, (name, reason) -> report(Finding.Kind.UNREADABLE, name, reason));
     store = new StoreClient(unreadableObjects, scheduler, () -> true);
-    logReaders = new LogReaderCache(store, logCacheBytes);
+
     this.collects = collects;
     this.onFinding = onFinding;
   }

@@ -7,6 +7,7 @@ import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.page.PageAuditor;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.Head;
@@ -30,7 +31,7 @@ final class KeyChecker {
   private final MemoryBudget.Account pageAccount;
   private final MemoryBudget.Account headAccount;
 
-  KeyChecker(CheckRun run, LogChecker logs, long memoryBytes) {
+  KeyChecker(CheckRun run, LogChecker logs, LogReaderCache logReaders, long memoryBytes) {
     pageAccount =
         new MemoryBudget(memoryBytes / 2).getAccount("pages", MemoryBudget.Priority.REQUEST);
     headAccount =
@@ -40,7 +41,7 @@ final class KeyChecker {
     stateStore =
         new PagedStateStore(
             run.scheduler, run.store, run.store, new Metrics(), StateSettings.DEFAULT);
-    loader = new StoredKeyLoader(run.store, stateStore, run.logReaders);
+    loader = new StoredKeyLoader(run.store, stateStore, logReaders);
     dueEntries = new DueEntryChecker(run, loader);
   }
 

@@ -3,6 +3,7 @@ package io.orgledger.internal.fsck;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
+import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
@@ -37,13 +38,15 @@ final class LogChecker {
               + "|(?:slot|reservation|zonal-reservation)-[0-9]+-[0-9]+)");
 
   private final CheckRun run;
+  private final LogReaderCache logReaders;
   private final Set<Long> checkedLogIds = new HashSet<>();
   private final Set<Long> logIdsWithKeys = new TreeSet<>();
 
   /** The keys that a log lists and whose head has not been seen yet, each with that log's id. */
   private final Map<String, Long> unseenKeys = new HashMap<>();
 
-  LogChecker(CheckRun run) {
+  LogChecker(CheckRun run, LogReaderCache logReaders) {
+    this.logReaders = logReaders;
     this.run = run;
   }
 
@@ -264,7 +267,7 @@ final class LogChecker {
   }
 
   private void readListings(long logId, Runnable onDone) {
-    run.logReaders
+    logReaders
         .getReader(logId)
         .readRecords(
             List.of(),

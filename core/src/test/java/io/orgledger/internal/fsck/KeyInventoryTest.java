@@ -43,7 +43,7 @@ class KeyInventoryTest {
 
   private CheckRun createRun() {
     var store = new InMemoryObjectStore(objects, scheduler::execute, 100);
-    return new CheckRun(scheduler, store, 0, /* collects= */ false, findings::add);
+    return new CheckRun(scheduler, store, /* collects= */ false, findings::add);
   }
 
   @ParameterizedTest
