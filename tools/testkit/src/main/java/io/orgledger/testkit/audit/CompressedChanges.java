@@ -1,6 +1,7 @@
 package io.orgledger.testkit.audit;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,12 +18,17 @@ public final class CompressedChanges {
     ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     for (int offset = 0; offset + Integer.BYTES <= bytes.length; offset++) {
       if (words.getInt(offset) == Zstd.magicNumber()) {
-        int length = (int) Zstd.findFrameCompressedSize(bytes, offset, bytes.length - offset);
-        byte[] frame = Arrays.copyOfRange(bytes, offset, offset + length);
-        expanded =
-            expanded.concat(
-                ByteString.copyFrom(Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame))));
-        offset += length - 1;
+        try {
+          int length = (int) Zstd.findFrameCompressedSize(bytes, offset, bytes.length - offset);
+          byte[] frame = Arrays.copyOfRange(bytes, offset, offset + length);
+          expanded =
+              expanded.concat(
+                  ByteString.copyFrom(
+                      Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame))));
+          offset += length - 1;
+        } catch (ZstdException notABlock) {
+          // Random bytes, such as a hash, can equal the magic number.
+        }
       }
     }
     return expanded;
