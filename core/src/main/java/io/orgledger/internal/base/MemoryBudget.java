@@ -71,7 +71,6 @@ public final class MemoryBudget {
   private volatile long residentBytes;
   private volatile long stateBytes;
   private volatile long cachedBytes;
-  private volatile long filterBytes;
   private volatile Runnable evictionTrigger = () -> {};
 
   public MemoryBudget(long limitBytes) {
@@ -177,15 +176,6 @@ public final class MemoryBudget {
   public void setStateBytes(long byteCount) {
     stateBytes = byteCount;
     triggerEvictionIfFull();
-  }
-
-  /** Sets the stored size of the id filters that the keys in use need from the page cache. */
-  public void setFilterBytes(long byteCount) {
-    filterBytes = byteCount;
-  }
-
-  public long getFilterBytes() {
-    return filterBytes;
   }
 
   public void setCachedBytes(long byteCount) {

@@ -1,7 +1,5 @@
 package io.orgledger.internal.key;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Text;
@@ -30,9 +28,6 @@ final class StateEvictor {
 
   /** The states' part of the memory that is not reserved. The page cache gets the rest. */
   private static final double STATE_FRACTION = 0.55;
-
-  /** The filters of a key that is idle for longer do not shrink those of the other keys. */
-  private static final long FILTER_USE_TIMEOUT_NANOS = MINUTES.toNanos(10);
 
   private final Collection<HeldKey> keys;
   private final OwnershipSettings settings;
@@ -147,7 +142,6 @@ final class StateEvictor {
   void close() {
     memory.setResidentBytes(0);
     memory.setStateBytes(0);
-    memory.setFilterBytes(0);
   }
 
   void onStateLoaded(HeldKey held) {
@@ -157,15 +151,9 @@ final class StateEvictor {
   /** Measures all states and unloads the excess. */
   void unloadExcess(long nowNanos) {
     memoryBytes = 0;
-    long filterBytes = 0;
     for (HeldKey held : keys) {
       memoryBytes += held.getListing().getMemoryBytes();
-      KeyState state = held.getListing().getState();
-      if (state != null && nowNanos - held.getLastUseNanos() < FILTER_USE_TIMEOUT_NANOS) {
-        filterBytes += state.getRecentFilterBytes();
-      }
     }
-    memory.setFilterBytes(filterBytes);
     // A checkpoint is about to free due writes, and a load replays the others in one event.
     for (HeldKey held :
         EvictionSelector.selectKeys(

@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.proto.IdFilter;
 import io.orgledger.internal.store.CorruptObjectException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -16,18 +14,25 @@ import java.util.List;
  *
  * <p>The page's key range is divided into as many buckets as it has ids. Bucket sizes are coded in
  * unary (2 bits per id), and each id adds a 16-bit fingerprint, so an absent id matches with
- * probability 1 in 65,536. Each bit that a {@linkplain #truncateFingerprints truncation} removes
- * doubles that. See journal/decisions/state/request-id-index.md.
+ * probability 1 in 65,536. See journal/decisions/state/request-id-index.md.
+ *
+ * <p>Those 18 bits are the filter's <em>width</em>. Each bit that {@link #narrowTo} removes doubles
+ * the false matches. Width 0 is only an index of the blocks, in which every key matches.
  */
 public final class IdPageFilter implements Page {
-  static final int STORED_FINGERPRINT_BITS = Character.SIZE;
+  private static final int BUCKET_BITS_PER_ID = 2;
+  static final int MAX_WIDTH = BUCKET_BITS_PER_ID + Fingerprints.STORED_BITS;
 
-  /** The heap of an id besides its fingerprint: two bucket bits, and its share of a sample. */
-  static final double OVERHEAD_BITS_PER_ID = 2.5;
+  /** The least width above 0. Buckets without fingerprints save fewer reads for each bit. */
+  static final int MIN_WIDTH = BUCKET_BITS_PER_ID + 1;
 
-  private static final int BUCKETS_PER_SAMPLE = 64;
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int SAMPLE_SHIFT = 6;
+
+  /** Saves 0.375 bits for each id, and so a fifth of the false matches, for a longer scan. */
+  private static final int NARROW_SAMPLE_SHIFT = 8;
+
+  private static final long[] NO_WORDS = {};
+  private static final int[] NO_INDEXES = {};
 
   private final long firstKey;
   private final long lastKey;
@@ -35,13 +40,18 @@ public final class IdPageFilter implements Page {
   private final int idCount;
   private final int fingerprintBits;
 
-  /** Packed from the lowest bit on, and padded so that each can be read as part of an int. */
-  private final byte[] fingerprints;
+  /** In the layout of {@link Fingerprints}. */
+  private final long[] fingerprints;
 
   private final long[] bucketBits;
 
-  /** For every 64th bucket, the index in {@code bucketBits} at which it starts. */
+  /** The index in {@code bucketBits} at which bucket {@code i << sampleShift} starts. */
   private final int[] bucketStarts;
+
+  private final int sampleShift;
+
+  /** The bucket of each block's first id. Only a filter of width 0 has it. */
+  private final int[] blockBuckets;
 
   // The first id and the byte offset of each block, followed by the totals.
   private final int[] blockStarts;
@@ -53,53 +63,68 @@ public final class IdPageFilter implements Page {
     this.lastKey = filter.getLastKey();
     this.bucketWidth = computeBucketWidth(firstKey, lastKey, idCount);
     this.idCount = idCount;
-    this.fingerprintBits = STORED_FINGERPRINT_BITS;
-    this.fingerprints = allocateFingerprints();
-    filter.getFingerprints().substring(0, idCount * Character.BYTES).copyTo(fingerprints, 0);
+    this.fingerprintBits = Fingerprints.STORED_BITS;
+    this.fingerprints = Fingerprints.decodePlanes(filter.getFingerprints(), idCount);
     this.bucketBits = bucketBits;
     this.blockStarts = starts;
     this.blockOffsets = offsets;
-    this.bucketStarts = new int[(idCount - 1) / BUCKETS_PER_SAMPLE + 1];
+    this.blockBuckets = NO_INDEXES;
+    this.sampleShift = SAMPLE_SHIFT;
+    this.bucketStarts = new int[((idCount - 1) >> sampleShift) + 1];
     for (int sample = 1; sample < bucketStarts.length; sample++) {
-      bucketStarts[sample] = skipBuckets(bucketStarts[sample - 1], BUCKETS_PER_SAMPLE);
+      bucketStarts[sample] = skipBuckets(bucketStarts[sample - 1], 1 << sampleShift);
     }
   }
 
-  private IdPageFilter(IdPageFilter source, int fingerprintBits) {
-    this.firstKey = source.firstKey;
-    this.lastKey = source.lastKey;
-    this.bucketWidth = source.bucketWidth;
-    this.idCount = source.idCount;
-    this.bucketBits = source.bucketBits;
-    this.bucketStarts = source.bucketStarts;
-    this.blockStarts = source.blockStarts;
-    this.blockOffsets = source.blockOffsets;
-    this.fingerprintBits = fingerprintBits;
-    this.fingerprints = allocateFingerprints();
-    for (int index = 0; index < idCount; index++) {
-      long bit = (long) index * fingerprintBits;
-      int offset = (int) (bit >>> 3);
-      int shifted = toFingerprint(source.getFingerprint(index)) << (bit & 7);
-      INT.set(fingerprints, offset, (int) INT.get(fingerprints, offset) | shifted);
+  private IdPageFilter(IdPageFilter source, int width) {
+    firstKey = source.firstKey;
+    lastKey = source.lastKey;
+    bucketWidth = source.bucketWidth;
+    idCount = source.idCount;
+    blockStarts = source.blockStarts;
+    blockOffsets = source.blockOffsets;
+    sampleShift = NARROW_SAMPLE_SHIFT;
+    if (width == 0) {
+      fingerprintBits = 0;
+      fingerprints = NO_WORDS;
+      bucketBits = NO_WORDS;
+      bucketStarts = NO_INDEXES;
+      blockBuckets = source.computeBlockBuckets();
+    } else {
+      fingerprintBits = width - BUCKET_BITS_PER_ID;
+      fingerprints =
+          Fingerprints.truncatePlanes(source.fingerprints, source.fingerprintBits, fingerprintBits);
+      bucketBits = source.bucketBits;
+      bucketStarts = new int[((idCount - 1) >> sampleShift) + 1];
+      Arrays.setAll(
+          bucketStarts,
+          sample -> source.bucketStarts[sample << (sampleShift - source.sampleShift)]);
+      blockBuckets = NO_INDEXES;
     }
   }
 
-  private byte[] allocateFingerprints() {
-    return new byte[(int) ((long) idCount * fingerprintBits / Byte.SIZE) + Integer.BYTES];
+  /** Returns a narrower filter, which misses no id. {@code width} is 0 or at least 3. */
+  IdPageFilter narrowTo(int width) {
+    return new IdPageFilter(this, width);
   }
 
-  /** Returns a filter with at most {@code maxBits} for each fingerprint, which misses no id. */
-  IdPageFilter truncateFingerprints(int maxBits) {
-    return maxBits < fingerprintBits ? new IdPageFilter(this, maxBits) : this;
+  int getWidth() {
+    return fingerprintBits == 0 ? 0 : BUCKET_BITS_PER_ID + fingerprintBits;
   }
 
-  private int getFingerprint(int index) {
-    long bit = (long) index * fingerprintBits;
-    return toFingerprint((int) INT.get(fingerprints, (int) (bit >>> 3)) >>> (bit & 7));
-  }
-
-  private int toFingerprint(long sortKey) {
-    return (int) sortKey & ((1 << fingerprintBits) - 1);
+  private int[] computeBlockBuckets() {
+    int[] buckets = new int[getBlockCount()];
+    int word = 0;
+    int precedingIdCount = 0;
+    for (int block = 0; block < buckets.length; block++) {
+      int index = blockStarts[block];
+      while (precedingIdCount + Long.bitCount(bucketBits[word]) <= index) {
+        precedingIdCount += Long.bitCount(bucketBits[word++]);
+      }
+      int bit = word * Long.SIZE + selectBit(bucketBits[word], index - precedingIdCount);
+      buckets[block] = bit - index;
+    }
+    return buckets;
   }
 
   /** Returns the filter of {@code records}, which are sorted, without its block fields. */
@@ -108,8 +133,7 @@ public final class IdPageFilter implements Page {
     long firstKey = records.getSortKey(0);
     long lastKey = records.getSortKey(count - 1);
     long width = computeBucketWidth(firstKey, lastKey, count);
-    ByteBuffer fingerprints =
-        ByteBuffer.allocate(count * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer fingerprints = allocateFingerprints(count);
     byte[] bits = new byte[getWordCount(count) * Long.BYTES];
     for (int index = 0; index < count; index++) {
       long sortKey = records.getSortKey(index);
@@ -122,6 +146,10 @@ public final class IdPageFilter implements Page {
         .setLastKey(lastKey)
         .setFingerprints(UnsafeByteOperations.unsafeWrap(fingerprints.flip()))
         .setBucketBits(UnsafeByteOperations.unsafeWrap(bits));
+  }
+
+  private static ByteBuffer allocateFingerprints(int count) {
+    return ByteBuffer.allocate(count * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static long computeBucketWidth(long firstKey, long lastKey, int count) {
@@ -209,12 +237,19 @@ public final class IdPageFilter implements Page {
 
   /** Reads the memory that {@link #findCandidate} needs, with no branch that depends on it. */
   public int touchCandidate(long sortKey) {
+    if (fingerprintBits == 0) {
+      return 0;
+    }
     int bucket = getBucket(Math.max(firstKey, Math.min(sortKey, lastKey)));
-    int offset = bucket % BUCKETS_PER_SAMPLE;
     // A bucket has one id on average, and so two bits.
-    int bit = bucketStarts[bucket / BUCKETS_PER_SAMPLE] + 2 * offset;
+    int bit = bucketStarts[bucket >> sampleShift] + 2 * getSampleOffset(bucket);
+    int index = Math.min(bit - bucket, idCount - 1);
     return (int) bucketBits[Math.min(bit / Long.SIZE, bucketBits.length - 1)]
-        + getFingerprint(Math.min(bit - bucket, idCount - 1));
+        + (int) fingerprints[Fingerprints.getGroupStart(fingerprintBits, index)];
+  }
+
+  private int getSampleOffset(int bucket) {
+    return bucket & ((1 << sampleShift) - 1);
   }
 
   /** Returns the first index, at least {@code minIndex}, that may have {@code sortKey}, or -1. */
@@ -223,11 +258,26 @@ public final class IdPageFilter implements Page {
       return -1;
     }
     int bucket = getBucket(sortKey);
-    int bit = skipBuckets(bucketStarts[bucket / BUCKETS_PER_SAMPLE], bucket % BUCKETS_PER_SAMPLE);
+    if (fingerprintBits == 0) {
+      return findBlockCandidate(bucket, minIndex);
+    }
+    int bit = skipBuckets(bucketStarts[bucket >> sampleShift], getSampleOffset(bucket));
     for (; (bucketBits[bit / Long.SIZE] >>> (bit % Long.SIZE) & 1) != 0; bit++) {
       int index = bit - bucket;
-      if (index >= minIndex && getFingerprint(index) == toFingerprint(sortKey)) {
+      if (index >= minIndex
+          && Fingerprints.matchesKey(fingerprints, fingerprintBits, index, sortKey)) {
         return index;
+      }
+    }
+    return -1;
+  }
+
+  /** A bucket can span several blocks, from the one before the first that starts in it. */
+  private int findBlockCandidate(int bucket, int minIndex) {
+    for (int block = 0; block < blockBuckets.length && blockBuckets[block] <= bucket; block++) {
+      boolean reachesBucket = block + 1 == blockBuckets.length || blockBuckets[block + 1] >= bucket;
+      if (reachesBucket && blockStarts[block + 1] > minIndex) {
+        return Math.max(minIndex, blockStarts[block]);
       }
     }
     return -1;
@@ -239,14 +289,19 @@ public final class IdPageFilter implements Page {
       return false;
     }
     long previousKey = firstKey;
+    ByteBuffer expected = allocateFingerprints(idCount);
     for (int index = 0; index < idCount; index++) {
       long sortKey = records.getSortKey(index);
-      if (sortKey < previousKey || getFingerprint(index) != toFingerprint(sortKey)) {
+      if (sortKey < previousKey) {
         return false;
       }
+      expected.putChar((char) sortKey);
       previousKey = sortKey;
     }
-    return previousKey == lastKey;
+    return previousKey == lastKey
+        && Arrays.equals(
+            fingerprints,
+            Fingerprints.decodePlanes(UnsafeByteOperations.unsafeWrap(expected.flip()), idCount));
   }
 
   int getIdCount() {
@@ -273,8 +328,11 @@ public final class IdPageFilter implements Page {
 
   @Override
   public long getHeapBytes() {
-    return fingerprints.length
-        + (long) Long.BYTES * bucketBits.length
-        + (long) Integer.BYTES * (bucketStarts.length + blockStarts.length + blockOffsets.length);
+    return (long) Long.BYTES * (fingerprints.length + bucketBits.length)
+        + (long) Integer.BYTES
+            * (bucketStarts.length
+                + blockBuckets.length
+                + blockStarts.length
+                + blockOffsets.length);
   }
 }

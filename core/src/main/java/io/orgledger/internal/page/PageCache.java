@@ -1,7 +1,5 @@
 package io.orgledger.internal.page;
 
-import static io.orgledger.internal.page.IdPageFilter.OVERHEAD_BITS_PER_ID;
-import static io.orgledger.internal.page.IdPageFilter.STORED_FINGERPRINT_BITS;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -12,45 +10,58 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A segmented cache in what the memory budget has left. A page enters the probationary segment and
- * is protected only once a point read uses it again, so scans, flushes and retries evict no filter.
- * Each segment is a FIFO queue; in the protected one, a page that was used since it was queued is
- * queued again. Large values have a third segment, with at most an eighth of the cache.
+ * is protected only once a point read uses it again, so scans, flushes and retries evict no such
+ * page. Each segment is a FIFO queue; in the protected one, a page that was used since it was
+ * queued is queued again. Large values have a third segment, with at most an eighth of the cache.
  *
- * <p>If the filters in use exceed the protected segment, all of them get shorter fingerprints. Half
- * the size then costs a read for one write in 60 and each run, where evictions would cost one for
- * every second write. See journal/decisions/store/cost.md.
+ * <p>Id filters have a {@link FilterSegment}, and the other segments share what it leaves.
  */
 public final class PageCache {
   /** Heap of an address, a map entry and a page's object headers. */
   private static final int ENTRY_OVERHEAD_BYTES = 220;
 
+  /** Heap of a filter's further arrays, and of its samples in the {@link FilterSegment}. */
+  private static final int FILTER_OVERHEAD_BYTES = 200;
+
   /** G1 never moves an array of this size, so many of them would fragment the heap. */
   private static final int LARGE_VALUE_BYTES = 512 << 10;
 
-  /** The filters' part of the protected segment. The rest keeps its queue from cycling. */
-  private static final double FILTER_FRACTION = 0.95;
+  // The least and the greatest limit of the filters, as parts of the cache.
+  private static final double MIN_FILTER_FRACTION = 5.0 / 6;
+  private static final double MAX_FILTER_FRACTION = 15.0 / 16;
 
-  /** With fewer bits, false matches would cost more reads than evictions do. */
-  private static final int MIN_FINGERPRINT_BITS = 4;
+  /** About 0.1% of lookups match falsely at this size, so further bits displace no other page. */
+  private static final double SUFFICIENT_FILTER_BYTES_PER_ID = 1.6;
 
   private final Segment largeValues = new Segment();
   private final Segment probation = new Segment();
   private final Segment protectedPages = new Segment();
+  private final FilterSegment filters;
   private final long maxBytes;
+  private final Scheduler scheduler;
   private final MemoryBudget memory;
 
   /** Access to a page without a map lookup, for as long as it stays in its segment. */
-  public static final class Handle {
-    private @Nullable Page page;
-    private boolean used;
+  public static class Handle {
+    @Nullable Page page;
+    boolean used;
+    int lookupCount;
+    private int lastKey;
 
-    private Handle(Page page) {
+    Handle(Page page) {
       this.page = page;
     }
 
-    public @Nullable Page usePage() {
+    @Nullable Page usePage() {
       used = true;
       return page;
+    }
+
+    /** Counts a lookup of {@code sortKey}, but not its rerun after a miss. */
+    public @Nullable Page usePageForLookup(long sortKey) {
+      lookupCount += (int) sortKey == lastKey ? 0 : 1;
+      lastKey = (int) sortKey;
+      return usePage();
     }
   }
 
@@ -74,10 +85,8 @@ public final class PageCache {
       return page;
     }
 
-    /** Moves {@code handle} to the end of the queue, with {@code page} in place of its page. */
-    void requeue(PageAddress address, Handle handle, Page page) {
-      sizeBytes += getWeight(page) - getWeight(requireNonNull(handle.page));
-      handle.page = page;
+    /** Moves {@code handle} to the end of the queue. */
+    void requeue(PageAddress address, Handle handle) {
       handles.remove(address);
       handles.put(address, handle);
     }
@@ -90,6 +99,8 @@ public final class PageCache {
   PageCache(long maxBytes, MemoryBudget memory, Scheduler scheduler) {
     this.maxBytes = maxBytes;
     this.memory = memory;
+    this.scheduler = scheduler;
+    filters = new FilterSegment(scheduler.getNanos());
     if (maxBytes > 0) {
       memory.setCacheEvictor(scheduler::execute, this::evictExcess);
     }
@@ -99,19 +110,38 @@ public final class PageCache {
     return Math.min(maxBytes, memory.getCacheLimitBytes());
   }
 
-  private static long getProtectedLimitBytes(long limitBytes) {
-    return limitBytes / 8 * 7;
+  private long getFilterLimitBytes(long limitBytes) {
+    double sufficientBytes = SUFFICIENT_FILTER_BYTES_PER_ID * filters.getIdCount();
+    return (long)
+        Math.max(
+            MIN_FILTER_FRACTION * limitBytes,
+            Math.min(MAX_FILTER_FRACTION * limitBytes, sufficientBytes));
+  }
+
+  private long getProtectedLimitBytes(long limitBytes) {
+    long remainingBytes = limitBytes - filters.getSizeBytes();
+    return Math.max(remainingBytes - limitBytes / 8, remainingBytes / 4);
+  }
+
+  private static boolean isFilter(PageAddress address) {
+    return address.kind() == PageAddress.Kind.ID_FILTER;
   }
 
   private static boolean isLargeValue(PageAddress address) {
     return address.kind() == PageAddress.Kind.VALUE && address.length() >= LARGE_VALUE_BYTES;
   }
 
-  private static long getWeight(Page page) {
-    return MemoryBudget.getArrayBytes(page.getHeapBytes()) + ENTRY_OVERHEAD_BYTES;
+  static long getWeight(Page page) {
+    return MemoryBudget.getArrayBytes(page.getHeapBytes())
+        + ENTRY_OVERHEAD_BYTES
+        + (page instanceof IdPageFilter ? FILTER_OVERHEAD_BYTES : 0);
   }
 
   @Nullable Page get(PageAddress address, boolean protect) {
+    Page filter = isFilter(address) ? filters.findFilter(address, protect) : null;
+    if (filter != null) {
+      return filter;
+    }
     Handle handle = protectedPages.handles.get(address);
     if (handle != null) {
       return protect ? handle.usePage() : handle.page;
@@ -128,53 +158,53 @@ public final class PageCache {
     return page;
   }
 
-  /** Moves a page to the end of the probationary segment, if it is protected. */
-  public void unprotect(PageAddress address) {
-    Page page = protectedPages.remove(address);
+  /** Moves a cached filter to the end of the probationary segment. */
+  public void unprotectFilter(PageAddress address) {
+    Page page = filters.removeFilter(address);
+    page = page != null ? page : probation.remove(address);
     if (page != null) {
       probation.add(address, page);
     }
   }
 
   public @Nullable Handle findProtected(PageAddress address) {
-    return protectedPages.handles.get(address);
+    return isFilter(address) ? filters.findHandle(address) : protectedPages.handles.get(address);
+  }
+
+  /**
+   * Returns whether the cache has room for a wider filter at {@code address}. If so, that filter is
+   * a miss until it has been loaded again.
+   */
+  public boolean requestWiderFilter(PageAddress address) {
+    filters.sampleLookups(scheduler.getNanos(), probation::add);
+    return filters.requestReload(address, getFilterLimitBytes(getLimitBytes()));
   }
 
   /** Adds a page. A filter is protected at once, since every write to its key needs it. */
   void put(PageAddress address, Page page) {
-    put(
-        address,
-        shrinkFilter(address, page),
-        page instanceof IdPageFilter ? protectedPages : probation);
+    put(address, page, probation);
   }
 
   private void put(PageAddress address, Page page, Segment segment) {
-    remove(address);
-    if (getWeight(page) > getProtectedLimitBytes(getLimitBytes())) {
-      return;
+    if (page instanceof IdPageFilter filter && maxBytes > 0) {
+      probation.remove(address);
+      filters.addFilter(address, filter, scheduler.getNanos());
+    } else {
+      remove(address);
+      if (getWeight(page) > getLimitBytes() / 8 * 7) {
+        return;
+      }
+      (isLargeValue(address) ? largeValues : segment).add(address, page);
     }
-    (isLargeValue(address) ? largeValues : segment).add(address, page);
     evictExcess();
-  }
-
-  /** Truncates a filter so that all filters in use fit, and returns any other page as it is. */
-  private Page shrinkFilter(PageAddress address, Page page) {
-    long demandBytes = memory.getFilterBytes();
-    if (demandBytes == 0 || !(page instanceof IdPageFilter filter)) {
-      return page;
-    }
-    double fraction = FILTER_FRACTION * getProtectedLimitBytes(getLimitBytes()) / demandBytes;
-    double bitsPerId = fraction * (STORED_FINGERPRINT_BITS + OVERHEAD_BITS_PER_ID);
-    // Page ids are random, so the mean width has the fractional part of bitsPerId too.
-    double rounding = (address.pageId() & 0xff) / 256.0;
-    return filter.truncateFingerprints(
-        Math.max(MIN_FINGERPRINT_BITS, (int) (bitsPerId - OVERHEAD_BITS_PER_ID + rounding)));
   }
 
   private void evictExcess() {
     long limitBytes = getLimitBytes();
+    filters.sampleLookups(scheduler.getNanos(), probation::add);
+    filters.shrinkToLimit(getFilterLimitBytes(limitBytes));
     long protectedLimitBytes = getProtectedLimitBytes(limitBytes);
-    while (largeValues.sizeBytes > limitBytes - protectedLimitBytes) {
+    while (largeValues.sizeBytes > limitBytes - filters.getSizeBytes() - protectedLimitBytes) {
       largeValues.remove(largeValues.getEldest());
     }
     while (protectedPages.sizeBytes > protectedLimitBytes) {
@@ -182,7 +212,7 @@ public final class PageCache {
       Handle handle = requireNonNull(protectedPages.handles.get(eldest));
       if (handle.used) {
         handle.used = false;
-        protectedPages.requeue(eldest, handle, shrinkFilter(eldest, requireNonNull(handle.page)));
+        protectedPages.requeue(eldest, handle);
       } else {
         probation.add(eldest, requireNonNull(protectedPages.remove(eldest)));
       }
@@ -197,9 +227,18 @@ public final class PageCache {
     largeValues.remove(address);
     probation.remove(address);
     protectedPages.remove(address);
+    filters.removeFilter(address);
+  }
+
+  /** Returns the heap of the filters in use for each of their ids, or 0 if there are none. */
+  long getFilterBitsPerId() {
+    return Byte.SIZE * filters.getSizeBytes() / Math.max(1, filters.getIdCount());
   }
 
   long getSizeBytes() {
-    return probation.sizeBytes + largeValues.sizeBytes + protectedPages.sizeBytes;
+    return probation.sizeBytes
+        + largeValues.sizeBytes
+        + protectedPages.sizeBytes
+        + filters.getSizeBytes();
   }
 }

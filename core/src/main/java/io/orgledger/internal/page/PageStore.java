@@ -95,6 +95,7 @@ public final class PageStore {
     this.writtenBytes = metrics.getCounter("page_written_bytes_total");
     this.deleteCount = metrics.getCounter("page_deletes_total");
     metrics.setGauge("page_cache_bytes", cache::getSizeBytes);
+    metrics.setGauge("id_filter_bits_per_id", cache::getFilterBitsPerId);
   }
 
   public TimeBounds readTime() {

@@ -56,10 +56,6 @@ public final class IdReader {
     erasedVersion = version;
   }
 
-  public long getRecentFilterBytes() {
-    return recentRuns.filterBytes;
-  }
-
   public int touchRuns() {
     return recentRuns.getRunCount();
   }
@@ -128,7 +124,9 @@ public final class IdReader {
       PageAddress address =
           PageAddress.ofFilter(key, run.getRound(), run.getPages(findPageIndex(run, sortKey)));
       try {
-        match = IdMatcher.selectMatch(request, match, findInPage(address, sortKey, request, pins));
+        match =
+            IdMatcher.selectMatch(
+                request, match, findInPage(address, isRecent, sortKey, request, pins));
       } catch (PageMissException e) {
         missed = true;
       }
@@ -136,7 +134,7 @@ public final class IdReader {
         recentRuns.setFilter(index, sortKey, pages.getCache().findProtected(address));
       } else {
         // Late events must not evict the filters that every write needs.
-        pages.getCache().unprotect(address);
+        pages.getCache().unprotectFilter(address);
       }
     }
     if (missed) {
@@ -161,19 +159,29 @@ public final class IdReader {
   }
 
   private IdRecords.@Nullable Match findInPage(
-      PageAddress address, long sortKey, Request request, PagePins pins) {
-    IdPageFilter filter = (IdPageFilter) pages.get(address, pins, true);
+      PageAddress address, boolean isRecent, long sortKey, Request request, PagePins pins) {
+    IdPageFilter filter = (IdPageFilter) pages.get(address, pins, isRecent);
+    int candidate = filter.findCandidate(sortKey, 0);
+    if (candidate >= 0
+        && isRecent
+        && pins.find(address) == null
+        && pages.getCache().requestWiderFilter(address)) {
+      // The whole filter resolves a false match in one read, as the block would.
+      pins.addMiss(address);
+      throw new PageMissException();
+    }
     IdRecords.Match match = null;
-    for (int candidate = filter.findCandidate(sortKey, 0);
-        candidate >= 0;
-        candidate = filter.findCandidate(sortKey, candidate + 1)) {
+    while (candidate >= 0) {
       int block = filter.findBlock(candidate);
       IdRecords records = (IdRecords) pages.get(address.toBlock(filter, block), pins, false);
-      int index = candidate - filter.getBlockStart(block);
-      if (index < records.getCount()
-          && records.hasId(index, request.getIdHigh(), request.getIdLow())) {
-        match = IdMatcher.selectMatch(request, match, records.get(index));
+      for (int index = candidate - filter.getBlockStart(block);
+          index < records.getCount();
+          index++) {
+        if (records.hasId(index, request.getIdHigh(), request.getIdLow())) {
+          match = IdMatcher.selectMatch(request, match, records.get(index));
+        }
       }
+      candidate = filter.findCandidate(sortKey, filter.getBlockStart(block + 1));
     }
     return match;
   }

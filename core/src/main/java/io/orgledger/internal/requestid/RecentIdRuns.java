@@ -23,9 +23,6 @@ final class RecentIdRuns {
   /** The latest timestamp in the runs before that one. */
   final long olderMaxTimestampMillis;
 
-  /** The stored size of the filters of the recent runs. */
-  final long filterBytes;
-
   /** For each run, the index of its first page in the other arrays, followed by the total. */
   private final int[] pageStarts;
 
@@ -48,14 +45,11 @@ final class RecentIdRuns {
     }
     firstKeys = new long[pageStarts[recent.size()]];
     int pageIndex = 0;
-    long totalBytes = 0;
     for (IdRun run : recent) {
       for (IdRun.Page page : run.getPagesList()) {
         firstKeys[pageIndex++] = page.getFirstKey();
-        totalBytes += page.getFilterLength();
       }
     }
-    filterBytes = totalBytes;
     filters = new PageCache.Handle[firstKeys.length];
   }
 
@@ -71,7 +65,7 @@ final class RecentIdRuns {
     var runFilters = new IdPageFilter[getRunCount()];
     for (int run = 0; run < runFilters.length; run++) {
       PageCache.Handle handle = filters[findPage(run, sortKey)];
-      if (handle == null || !(handle.usePage() instanceof IdPageFilter filter)) {
+      if (handle == null || !(handle.usePageForLookup(sortKey) instanceof IdPageFilter filter)) {
         return false;
       }
       runFilters[run] = filter;

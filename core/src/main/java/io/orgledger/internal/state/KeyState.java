@@ -101,9 +101,6 @@ public interface KeyState {
    */
   boolean isBufferFull();
 
-  /** Returns the stored size of the id filters that every write searches. */
-  long getRecentFilterBytes();
-
   /** Estimates the heap that this object retains outside the page cache, in constant time. */
   long getMemoryBytes();
 

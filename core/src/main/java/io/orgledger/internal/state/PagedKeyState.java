@@ -80,9 +80,6 @@ final class PagedKeyState implements KeyState {
   private Layout layout;
   private long layoutHeapBytes;
 
-  /** A copy of the reader's value, which spares the scan of all keys two cache misses. */
-  private long recentFilterBytes;
-
   private long baseVersion;
   private long version;
   private long vacantVersion;
@@ -140,7 +137,6 @@ final class PagedKeyState implements KeyState {
 
   private void updateIdRuns(TimeBounds now) {
     idReader.setRuns(layout.idRuns(), layout.getEarliestSeconds(now));
-    recentFilterBytes = idReader.getRecentFilterBytes();
   }
 
   private void advanceTo(Delta delta) {
@@ -367,11 +363,6 @@ final class PagedKeyState implements KeyState {
   public boolean isBufferFull() {
     return Math.max(getUnflushedHeadBytes() + getLogBytes(), getChangeOverheadBytes())
         > lifecycle.getHeadBufferBytes();
-  }
-
-  @Override
-  public long getRecentFilterBytes() {
-    return recentFilterBytes;
   }
 
   @Override
