@@ -128,6 +128,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [memory-budget](decisions/state/memory-budget.md) | One memory budget replaces separate limits | Current |
 | [paged-state](decisions/state/paged-state.md) | Head buffer, page size and cache | Current |
 | [request-id-index](decisions/state/request-id-index.md) | Filters and merges of the request-id index | Its age clock is superseded by [id-expiry](decisions/state/id-expiry.md) |
+| [filter-memory](decisions/state/filter-memory.md) | The least memory of the id filters; narrowing by use, block indexes and ribbon filters | Current |
 | [saved-rejections](decisions/state/saved-rejections.md) | A rejection is saved under its request id | Current |
 | [submission-ids](decisions/state/submission-ids.md) | Submission ids tell an internal resend from a caller's retry | Its table in memory is superseded by [complete-id-records](decisions/state/complete-id-records.md) |
 
@@ -135,7 +136,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
-| [cost](decisions/store/cost.md) | The bill by cause; checkpoints of full buffers, id pages without placeholders, truncated filters | Current |
+| [cost](decisions/store/cost.md) | The bill by cause; checkpoints of full buffers, id pages without placeholders, truncated filters | Its choice of filter widths is superseded by [filter-memory](decisions/state/filter-memory.md) |
 | [shard-layout](decisions/store/shard-layout.md) | Each shard records its position | Current |
 | [store-addresses](decisions/store/store-addresses.md) | Requests are spread over the store's IP addresses | Current |
 | [store-concurrency](decisions/store/store-concurrency.md) | A concurrency limit that ignores random throttling | Current |

@@ -1,7 +1,6 @@
 package io.orgledger.internal.page;
 
 import static io.orgledger.internal.page.IdPageFilter.MAX_WIDTH;
-import static io.orgledger.internal.page.IdPageFilter.MIN_WIDTH;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -36,6 +35,15 @@ final class FilterSegment {
   /** A reloaded filter must be able to gain a bit and stay this far below the mean level. */
   private static final double RELOAD_HYSTERESIS_BITS = 0.5;
 
+  /** At this width 0.1% of the lookups match falsely, so a conversion would gain little. */
+  private static final int SUFFICIENT_WIDTH = 10;
+
+  /** What a {@link QuotientFilter} takes for each id beyond a {@link RibbonFilter}. */
+  private static final int BUCKET_BITS_PER_ID = 2;
+
+  /** Limits the conversions to about a tenth of a core, and their reads to 2.3 MB/s. */
+  private static final long CONVERSION_PAUSE_NANOS_PER_ID = 1_000;
+
   private final Map<PageAddress, Entry> entries = new LinkedHashMap<>();
 
   /** In the order of narrowing. It may also have removed entries. */
@@ -50,14 +58,19 @@ final class FilterSegment {
 
   private long nextSequence;
   private long sampleNanos;
+  private long nextConversionNanos;
 
-  private static final class Entry extends PageCache.Handle implements Comparable<Entry> {
+  private static final class Entry extends PageHandle implements Comparable<Entry> {
     final PageAddress address;
     final long sequence;
     final int idCount;
     int width;
     long lastUseNanos;
     boolean needsReload;
+
+    /** The width of the {@link RibbonFilter} that the reloaded filter becomes, or else 0. */
+    int ribbonWidth;
+
     boolean hasSample;
     double observedLookupCount;
 
@@ -70,8 +83,8 @@ final class FilterSegment {
       super(filter);
       this.address = address;
       this.sequence = sequence;
-      idCount = filter.getIdCount();
-      width = filter.getWidth();
+      idCount = filter.idCount;
+      width = filter.width;
       lastUseNanos = nowNanos;
     }
 
@@ -106,9 +119,10 @@ final class FilterSegment {
 
   FilterSegment(long nowNanos) {
     sampleNanos = nowNanos;
+    nextConversionNanos = nowNanos;
   }
 
-  PageCache.@Nullable Handle findHandle(PageAddress address) {
+  @Nullable PageHandle findHandle(PageAddress address) {
     return entries.get(address);
   }
 
@@ -152,7 +166,7 @@ final class FilterSegment {
   }
 
   private void addToSums(Entry entry, int sign) {
-    sizeBytes += sign * PageCache.getWeight(entry.getFilter());
+    sizeBytes += sign * PageHandle.getWeight(entry.getFilter());
     idCount += (long) sign * entry.idCount;
     if (entry.width > 0) {
       filteredIdCount += (long) sign * entry.idCount;
@@ -175,10 +189,8 @@ final class FilterSegment {
       } else if (entry.page != null) {
         int meanWidth = (int) Math.ceil(computeMeanLevel(limitBytes) + entry.extraBits);
         addToSums(entry, -1);
-        entry.width =
-            entry.width == MIN_WIDTH
-                ? 0
-                : Math.max(MIN_WIDTH, Math.min(entry.width - 1, meanWidth));
+        // A filter loses its last bit, and so its buckets, only once no other has a higher level.
+        entry.width = Math.min(entry.width - 1, Math.max(1, meanWidth));
         entry.page = entry.getFilter().narrowTo(entry.width);
         addToSums(entry, 1);
         queue.add(entry);
@@ -186,15 +198,34 @@ final class FilterSegment {
     }
   }
 
-  /** Marks a filter as absent if it could be wider within {@code limitBytes}, and returns that. */
-  boolean requestReload(PageAddress address, long limitBytes) {
+  /**
+   * Marks a filter as absent if it could be wider within {@code limitBytes}, or should be converted
+   * to a {@link RibbonFilter}, and returns that. Both need the stored filter.
+   */
+  boolean requestReload(PageAddress address, long limitBytes, long nowNanos) {
     Entry entry = entries.get(address);
     if (entry == null || entry.width == MAX_WIDTH) {
       return false;
     }
-    double widerLevel = Math.max(MIN_WIDTH, entry.width + 1) - entry.extraBits;
-    entry.needsReload = widerLevel + RELOAD_HYSTERESIS_BITS <= computeMeanLevel(limitBytes);
+    double possibleWidth = computeMeanLevel(limitBytes) + entry.extraBits;
+    double spareBits = possibleWidth - entry.width - RELOAD_HYSTERESIS_BITS;
+    if (possibleWidth >= SUFFICIENT_WIDTH) {
+      entry.needsReload = spareBits >= 1;
+    } else if (nowNanos - nextConversionNanos >= 0
+        && (spareBits >= 1 || entry.page instanceof QuotientFilter)) {
+      nextConversionNanos = nowNanos + CONVERSION_PAUSE_NANOS_PER_ID * entry.idCount;
+      entry.ribbonWidth = Math.max(0, (int) Math.ceil(possibleWidth)) + BUCKET_BITS_PER_ID;
+      entry.needsReload = true;
+    } else {
+      entry.needsReload = spareBits >= 1 + BUCKET_BITS_PER_ID;
+    }
     return entry.needsReload;
+  }
+
+  /** Returns the width that {@link #requestReload} has selected for a conversion, or else 0. */
+  int getRibbonWidth(PageAddress address) {
+    Entry entry = entries.get(address);
+    return entry == null ? 0 : entry.ribbonWidth;
   }
 
   /** Once in a period, updates the levels, and removes the idle filters for {@code onIdle}. */

@@ -27,14 +27,29 @@ final class Fingerprints {
       long fingerprint = bytes.getChar(index * Character.BYTES);
       words[index / LANE_COUNT] |= fingerprint << (index % LANE_COUNT * STORED_BITS);
     }
+    transposeGroups(words);
+    return words;
+  }
+
+  /** Returns the fingerprints of {@code planes}, which are not truncated, and some padding. */
+  static char[] decodeValues(long[] planes) {
+    long[] words = planes.clone();
+    transposeGroups(words);
+    char[] values = new char[words.length * LANE_COUNT];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = (char) (words[index / LANE_COUNT] >>> (index % LANE_COUNT * STORED_BITS));
+    }
+    return values;
+  }
+
+  /** Transposes the 16 x 16 bit matrix in each of a group's four lanes. */
+  private static void transposeGroups(long[] words) {
     for (int start = 0; start < words.length; start += STORED_BITS) {
-      // Transposes the 16 x 16 bit matrix in each of the four lanes.
       swapBits(words, start, 8, 0x00ff00ff00ff00ffL);
       swapBits(words, start, 4, 0x0f0f0f0f0f0f0f0fL);
       swapBits(words, start, 2, 0x3333333333333333L);
       swapBits(words, start, 1, 0x5555555555555555L);
     }
-    return words;
   }
 
   private static void swapBits(long[] words, int start, int distance, long mask) {

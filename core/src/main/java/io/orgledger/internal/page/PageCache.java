@@ -1,5 +1,6 @@
 package io.orgledger.internal.page;
 
+import static io.orgledger.internal.page.PageHandle.getWeight;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -17,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Id filters have a {@link FilterSegment}, and the other segments share what it leaves.
  */
 public final class PageCache {
-  /** Heap of an address, a map entry and a page's object headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 220;
-
-  /** Heap of a filter's further arrays, and of its samples in the {@link FilterSegment}. */
-  private static final int FILTER_OVERHEAD_BYTES = 200;
-
   /** G1 never moves an array of this size, so many of them would fragment the heap. */
   private static final int LARGE_VALUE_BYTES = 512 << 10;
 
@@ -41,41 +36,17 @@ public final class PageCache {
   private final Scheduler scheduler;
   private final MemoryBudget memory;
 
-  /** Access to a page without a map lookup, for as long as it stays in its segment. */
-  public static class Handle {
-    @Nullable Page page;
-    boolean used;
-    int lookupCount;
-    private int lastKey;
-
-    Handle(Page page) {
-      this.page = page;
-    }
-
-    @Nullable Page usePage() {
-      used = true;
-      return page;
-    }
-
-    /** Counts a lookup of {@code sortKey}, but not its rerun after a miss. */
-    public @Nullable Page usePageForLookup(long sortKey) {
-      lookupCount += (int) sortKey == lastKey ? 0 : 1;
-      lastKey = (int) sortKey;
-      return usePage();
-    }
-  }
-
   private static final class Segment {
-    final Map<PageAddress, Handle> handles = new LinkedHashMap<>();
+    final Map<PageAddress, PageHandle> handles = new LinkedHashMap<>();
     long sizeBytes;
 
     void add(PageAddress address, Page page) {
-      handles.put(address, new Handle(page));
+      handles.put(address, new PageHandle(page));
       sizeBytes += getWeight(page);
     }
 
     @Nullable Page remove(PageAddress address) {
-      Handle handle = handles.remove(address);
+      PageHandle handle = handles.remove(address);
       if (handle == null) {
         return null;
       }
@@ -86,7 +57,7 @@ public final class PageCache {
     }
 
     /** Moves {@code handle} to the end of the queue. */
-    void requeue(PageAddress address, Handle handle) {
+    void requeue(PageAddress address, PageHandle handle) {
       handles.remove(address);
       handles.put(address, handle);
     }
@@ -131,18 +102,12 @@ public final class PageCache {
     return address.kind() == PageAddress.Kind.VALUE && address.length() >= LARGE_VALUE_BYTES;
   }
 
-  static long getWeight(Page page) {
-    return MemoryBudget.getArrayBytes(page.getHeapBytes())
-        + ENTRY_OVERHEAD_BYTES
-        + (page instanceof IdPageFilter ? FILTER_OVERHEAD_BYTES : 0);
-  }
-
   @Nullable Page get(PageAddress address, boolean protect) {
     Page filter = isFilter(address) ? filters.findFilter(address, protect) : null;
     if (filter != null) {
       return filter;
     }
-    Handle handle = protectedPages.handles.get(address);
+    PageHandle handle = protectedPages.handles.get(address);
     if (handle != null) {
       return protect ? handle.usePage() : handle.page;
     }
@@ -167,22 +132,38 @@ public final class PageCache {
     }
   }
 
-  public @Nullable Handle findProtected(PageAddress address) {
+  public @Nullable PageHandle findProtected(PageAddress address) {
     return isFilter(address) ? filters.findHandle(address) : protectedPages.handles.get(address);
   }
 
   /**
-   * Returns whether the cache has room for a wider filter at {@code address}. If so, that filter is
-   * a miss until it has been loaded again.
+   * Returns whether the cache can keep a wider or a smaller filter at {@code address}. If so, that
+   * filter is a miss until it has been loaded again.
    */
-  public boolean requestWiderFilter(PageAddress address) {
+  public boolean requestFilterReload(PageAddress address) {
     filters.sampleLookups(scheduler.getNanos(), probation::add);
-    return filters.requestReload(address, getFilterLimitBytes(getLimitBytes()));
+    return filters.requestReload(
+        address, getFilterLimitBytes(getLimitBytes()), scheduler.getNanos());
   }
 
   /** Adds a page. A filter is protected at once, since every write to its key needs it. */
   void put(PageAddress address, Page page) {
+    if (page instanceof QuotientFilter filter) {
+      startConversion(address, filter, filters.getRibbonWidth(address));
+    }
     put(address, page, probation);
+  }
+
+  private void startConversion(PageAddress address, QuotientFilter filter, int ribbonWidth) {
+    if (ribbonWidth > 0) {
+      scheduler.computeAsync(
+          () -> filter.toRibbon(ribbonWidth),
+          ribbon -> {
+            if (filters.findHandle(address) != null) {
+              put(address, ribbon);
+            }
+          });
+    }
   }
 
   private void put(PageAddress address, Page page, Segment segment) {
@@ -209,7 +190,7 @@ public final class PageCache {
     }
     while (protectedPages.sizeBytes > protectedLimitBytes) {
       PageAddress eldest = protectedPages.getEldest();
-      Handle handle = requireNonNull(protectedPages.handles.get(eldest));
+      PageHandle handle = requireNonNull(protectedPages.handles.get(eldest));
       if (handle.used) {
         handle.used = false;
         protectedPages.requeue(eldest, handle);

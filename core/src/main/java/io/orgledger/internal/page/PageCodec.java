@@ -35,9 +35,9 @@ public final class PageCodec {
     };
   }
 
-  private static IdPageFilter decodeFilter(PageAddress address, ByteString frame)
+  private static QuotientFilter decodeFilter(PageAddress address, ByteString frame)
       throws CorruptObjectException {
-    return IdPageFilter.decode(
+    return QuotientFilter.decode(
         address.getObjectName(), openFrame(address, frame, ContentCase.FILTER).getFilter());
   }
 
@@ -45,14 +45,14 @@ public final class PageCodec {
       throws CorruptObjectException {
     String name = address.getObjectName();
     int filterLength = address.length();
-    IdPageFilter filter =
+    QuotientFilter filter =
         decodeFilter(address, body.substring(0, Math.min(filterLength, body.size())));
     long expectedLength = (long) filterLength + filter.getBlockOffset(filter.getBlockCount());
     if (body.size() != expectedLength) {
       throw new CorruptObjectException(
           name, "id page has " + body.size() + " bytes, expected " + expectedLength);
     }
-    IdRecords records = new IdRecords(filter.getIdCount());
+    IdRecords records = new IdRecords(filter.idCount);
     for (int block = 0; block < filter.getBlockCount(); block++) {
       ByteString frame =
           body.substring(

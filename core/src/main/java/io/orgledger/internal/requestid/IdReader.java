@@ -165,7 +165,7 @@ public final class IdReader {
     if (candidate >= 0
         && isRecent
         && pins.find(address) == null
-        && pages.getCache().requestWiderFilter(address)) {
+        && pages.getCache().requestFilterReload(address)) {
       // The whole filter resolves a false match in one read, as the block would.
       pins.addMiss(address);
       throw new PageMissException();

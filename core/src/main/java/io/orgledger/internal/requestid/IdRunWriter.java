@@ -3,13 +3,13 @@ package io.orgledger.internal.requestid;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.page.IdBlockCodec;
-import io.orgledger.internal.page.IdPageFilter;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.Page;
 import io.orgledger.internal.page.PageAddress;
 import io.orgledger.internal.page.PageCodec;
 import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.page.PageStore;
+import io.orgledger.internal.page.QuotientFilter;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.IdFilter;
@@ -246,7 +246,7 @@ public final class IdRunWriter {
     long pageResultVersion = output.findFirstResultVersion();
     firstResultVersion = Math.min(firstResultVersion, pageResultVersion);
     boolean hasResults = pageResultVersion != Long.MAX_VALUE;
-    IdFilter.Builder filter = IdPageFilter.encode(output);
+    IdFilter.Builder filter = QuotientFilter.encode(output);
     ByteString blocks = encodeBlocks(pageId, filter);
     ByteString filterFrame =
         PageCodec.encodeFrame(pageId, PageFrame.newBuilder().setFilter(filter));

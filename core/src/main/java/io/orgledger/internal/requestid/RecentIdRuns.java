@@ -2,7 +2,7 @@ package io.orgledger.internal.requestid;
 
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.page.IdPageFilter;
-import io.orgledger.internal.page.PageCache;
+import io.orgledger.internal.page.PageHandle;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.IdRun;
 import java.util.Arrays;
@@ -27,7 +27,7 @@ final class RecentIdRuns {
   private final int[] pageStarts;
 
   private final long[] firstKeys;
-  private final PageCache.@Nullable Handle[] filters;
+  private final @Nullable PageHandle[] filters;
 
   RecentIdRuns(List<IdRun> runs, int first) {
     long maxTimestampMillis = StoredRequest.NO_TIMESTAMP;
@@ -50,7 +50,7 @@ final class RecentIdRuns {
         firstKeys[pageIndex++] = page.getFirstKey();
       }
     }
-    filters = new PageCache.Handle[firstKeys.length];
+    filters = new PageHandle[firstKeys.length];
   }
 
   int getRunCount() {
@@ -64,7 +64,7 @@ final class RecentIdRuns {
     }
     var runFilters = new IdPageFilter[getRunCount()];
     for (int run = 0; run < runFilters.length; run++) {
-      PageCache.Handle handle = filters[findPage(run, sortKey)];
+      PageHandle handle = filters[findPage(run, sortKey)];
       if (handle == null || !(handle.usePageForLookup(sortKey) instanceof IdPageFilter filter)) {
         return false;
       }
@@ -85,7 +85,7 @@ final class RecentIdRuns {
   }
 
   /** Keeps the filter that a lookup of {@code sortKey} has used in the run at {@code runIndex}. */
-  void setFilter(int runIndex, long sortKey, PageCache.@Nullable Handle handle) {
+  void setFilter(int runIndex, long sortKey, @Nullable PageHandle handle) {
     filters[findPage(runIndex - firstRunIndex, sortKey)] = handle;
   }
 

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class FilterSegmentTest {
-  private static final IdPageFilter FILTER =
+  private static final QuotientFilter FILTER =
       createFilter(createSortedRecords(LongStream.range(0, 16_384)), 256);
   private static final int FILTER_COUNT = 100;
 
@@ -26,7 +26,7 @@ class FilterSegmentTest {
   }
 
   private static long computeLimitBytes(int width) {
-    return FILTER_COUNT * PageCache.getWeight(FILTER.narrowTo(width));
+    return FILTER_COUNT * PageHandle.getWeight(FILTER.narrowTo(width));
   }
 
   /** Adds each absent filter in turn, and returns their number. */
@@ -46,13 +46,13 @@ class FilterSegmentTest {
   private List<Integer> listWidths() {
     return IntStream.range(0, FILTER_COUNT)
         .mapToObj(index -> (IdPageFilter) segment.findFilter(createAddress(index), false))
-        .map(IdPageFilter::getWidth)
+        .map(filter -> filter.width)
         .toList();
   }
 
   private long requestReloads(long limitBytes) {
     return IntStream.range(0, FILTER_COUNT)
-        .filter(index -> segment.requestReload(createAddress(index), limitBytes))
+        .filter(index -> segment.requestReload(createAddress(index), limitBytes, nowNanos))
         .count();
   }
 
@@ -67,23 +67,23 @@ class FilterSegmentTest {
   }
 
   @Test
-  void narrowsFiltersEquallyAndReloadsNone() {
+  void narrowsFiltersEqually() {
     long limitBytes = (computeLimitBytes(7) + computeLimitBytes(8)) / 2;
 
     loadAbsentFilters(limitBytes);
 
     assertThat(listWidths()).containsOnly(7, 8);
-    assertThat(requestReloads(limitBytes)).isZero();
+    assertThat(requestReloads(limitBytes)).as("only a conversion").isOne();
   }
 
   @Test
   void keepsBlockIndexesBelowTheLeastWidth() {
-    long limitBytes = (computeLimitBytes(0) + computeLimitBytes(3)) / 2;
+    long limitBytes = (computeLimitBytes(0) + computeLimitBytes(1)) / 2;
 
     loadAbsentFilters(limitBytes);
 
-    assertThat(listWidths()).containsOnly(0, 3).filteredOn(width -> width == 3).hasSize(50);
-    assertThat(requestReloads(limitBytes)).isZero();
+    assertThat(listWidths()).containsOnly(0, 1).filteredOn(width -> width == 1).hasSize(50);
+    assertThat(requestReloads(limitBytes)).as("only a conversion").isOne();
   }
 
   @Test

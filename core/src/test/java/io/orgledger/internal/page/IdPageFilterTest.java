@@ -5,6 +5,7 @@ import static io.orgledger.internal.page.TestFilters.createSortedRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -19,15 +20,17 @@ class IdPageFilterTest {
     for (int distinctCount : new int[] {1, 4, Integer.MAX_VALUE}) {
       IdRecords records =
           createSortedRecords(new SplittableRandom(idCount).longs(idCount, 0, distinctCount));
-      IdPageFilter full = createFilter(records, 7);
+      QuotientFilter full = createFilter(records, 7);
       assertThat(full.matches(records)).isTrue();
-      IdPageFilter stepwise = full;
-      for (int width = IdPageFilter.MAX_WIDTH; width >= IdPageFilter.MIN_WIDTH; width--) {
-        assertFindsEveryId(stepwise, records);
-        assertFindsEveryId(full.narrowTo(width), records);
-        stepwise = stepwise.narrowTo(width == IdPageFilter.MIN_WIDTH ? 0 : width - 1);
+      for (IdPageFilter widest : List.of(full, full.toRibbon(IdPageFilter.MAX_WIDTH))) {
+        IdPageFilter stepwise = widest;
+        assertFindsEveryId(widest, records);
+        for (int width = IdPageFilter.MAX_WIDTH - 1; width >= 0; width--) {
+          stepwise = stepwise.narrowTo(width);
+          assertFindsEveryId(stepwise, records);
+          assertFindsEveryId(widest.narrowTo(width), records);
+        }
       }
-      assertFindsEveryId(stepwise, records);
     }
   }
 
@@ -40,20 +43,25 @@ class IdPageFilterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 6, 7, 10})
+  @ValueSource(ints = {1, 2, 4, 5, 8})
   void halvesFalseMatchesWithEachBit(int width) {
-    IdPageFilter filter =
-        createFilter(createSortedRecords(LongStream.range(0, 16_384)), 256).narrowTo(width);
+    QuotientFilter full = createFilter(createSortedRecords(LongStream.range(0, 16_384)), 256);
+    IdPageFilter quotient = full.narrowTo(width);
+    IdPageFilter ribbon = full.toRibbon(10).narrowTo(width);
 
-    double matchCount =
-        new SplittableRandom(1)
+    assertThat(measureFalseMatchRate(quotient))
+        .isCloseTo(1 - Math.exp(-Math.pow(2, -width)), withinPercentage(10));
+    assertThat(measureFalseMatchRate(ribbon)).isCloseTo(Math.pow(2, -width), withinPercentage(10));
+    assertThat(quotient.getHeapBytes() * 8.0 / 16_384).isLessThan(width + 2.4);
+    assertThat(ribbon.getHeapBytes() * 8.0 / 16_384).isLessThan(1.1 * width + 0.4);
+  }
+
+  private static double measureFalseMatchRate(IdPageFilter filter) {
+    return new SplittableRandom(1)
             .longs(200_000, 0, Long.MAX_VALUE)
             .filter(sortKey -> filter.findCandidate(sortKey, 0) >= 0)
-            .count();
-
-    assertThat(matchCount / 200_000)
-        .isCloseTo(1 - Math.exp(-Math.pow(2, 2 - width)), withinPercentage(10));
-    assertThat(filter.getHeapBytes() * 8.0 / 16_384).isBetween(width + 0.0, width + 0.4);
+            .count()
+        / 200_000.0;
   }
 
   @Test

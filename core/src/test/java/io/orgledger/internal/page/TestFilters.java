@@ -17,14 +17,14 @@ final class TestFilters {
     return records.sort();
   }
 
-  static IdPageFilter createFilter(IdRecords records, int blockIdCount) {
-    IdFilter.Builder filter = IdPageFilter.encode(records);
+  static QuotientFilter createFilter(IdRecords records, int blockIdCount) {
+    IdFilter.Builder filter = QuotientFilter.encode(records);
     for (int start = 0; start < records.getCount(); start += blockIdCount) {
       filter.addBlockIdCounts(Math.min(blockIdCount, records.getCount() - start));
       filter.addBlockLengths(1);
     }
     try {
-      return IdPageFilter.decode("page", filter.build());
+      return QuotientFilter.decode("page", filter.build());
     } catch (CorruptObjectException e) {
       throw new AssertionError(e);
     }

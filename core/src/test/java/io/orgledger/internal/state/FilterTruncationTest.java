@@ -7,6 +7,7 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.requestid.RequestLookup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,21 @@ class FilterTruncationTest {
     for (int index = 0; index < ID_COUNT; index += 13) {
       assertThat(fixture.findRequest(state, saved.get(index)))
           .isInstanceOf(RequestLookup.Duplicate.class);
+    }
+  }
+
+  @Test
+  void convertsNarrowFiltersToRibbonsOneAtATime() {
+    openColdState(36_000);
+    long quotientReadCount = countReadsOfNewIds();
+    for (int index = 0; index < 2 * LOOKUP_COUNT; index++) {
+      fixture.advanceClocks(Duration.ofMillis(1));
+      fixture.findRequest(state, fixture.createRequest().build());
+    }
+
+    assertThat(countReadsOfNewIds()).isLessThan(quotientReadCount / 2);
+    for (Request request : saved) {
+      assertThat(fixture.findRequest(state, request)).isInstanceOf(RequestLookup.Duplicate.class);
     }
   }
 
