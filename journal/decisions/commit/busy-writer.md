@@ -31,7 +31,17 @@ A replica samples its timers' lateness ten times a second, and is busy if 40% of
 A busy writer keeps serving. Its holders move only to a member that is not busy, so an overloaded fleet stays as it is, and they ask with a growing backoff.
 
 My first version announced only the present backlog. A writer lost it with the first holders that left, the others stayed, and its stream was retained as the oldest while it refused all merges:
-22 replicas ended with three streams. A writer now counts as busy for five minutes, and a busy stream is the first to dissolve.
+22 replicas ended with three streams. A writer therefore stays busy after its backlog, and a busy stream is the first to dissolve.
+
+That time was five minutes at first, which [kept streams apart after a cold start](../../bugs/fixed/commit/cold-start-keeps-streams-apart.md). It now starts at 10 s, and doubles up to five minutes each time the backlog returns.
+The cost is that a group can try a slow writer again. Simulated, 22 reference machines at 375 writes/s each for 120 s, seeds 1 to 3:
+
+| Busy time | Moves of the group | Segments | Highest p99 of 10 s, ms | Median p99 of 10 s, ms |
+| --- | --- | --- | --- | --- |
+| Five minutes | 2; 2; 0 | 6,083; 6,065; 5,998 | 114; 111; 103 | 97; 108; 100 |
+| **From 10 s, doubling** | 3; 4; 0 | 6,130; 6,146; 5,998 | 114; 111; 103 | 96; 108; 100 |
+
+Not built: merges into a writer whose backlog has ended, with the five minutes kept. If the merged group saturated that writer, every other writer would refuse its holders for the rest of that time.
 
 ## Real processes
 

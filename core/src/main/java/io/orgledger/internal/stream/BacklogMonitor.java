@@ -2,7 +2,9 @@ package io.orgledger.internal.stream;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import java.util.function.BooleanSupplier;
 
@@ -22,13 +24,22 @@ final class BacklogMonitor {
 
   private static final double BUSY_SHARE = 0.4;
 
-  /** Without its group a writer has spare CPU again, and would otherwise take the group back. */
-  private static final long BUSY_WRITER_MEMORY_NANOS = MINUTES.toNanos(5);
+  /**
+   * How long a writer stays busy after its backlog. Without its group it has spare CPU again, and
+   * would otherwise take the group back. Only a backlog that recurs shows that the group causes it:
+   * that of a cold start does not, and no stream can merge into a busy one.
+   */
+  private static final Backoff REFUSAL_NANOS = new Backoff(SECONDS.toNanos(10), MINUTES.toNanos(5));
 
   private final Scheduler scheduler;
   private final BooleanSupplier hasGroup;
   private double lateShare;
   private long refusalEndNanos;
+
+  /**
+   * The refusals so far, each of which began within the maximum refusal time of the previous end.
+   */
+  private int refusalCount;
 
   BacklogMonitor(Scheduler scheduler, BooleanSupplier hasGroup) {
     this.scheduler = scheduler;
@@ -46,6 +57,14 @@ final class BacklogMonitor {
     return hasBacklog() || scheduler.getNanos() - refusalEndNanos < 0;
   }
 
+  private void extendRefusal(long nowNanos) {
+    long nanosSinceRefusal = nowNanos - refusalEndNanos;
+    if (nanosSinceRefusal >= 0) {
+      refusalCount = nanosSinceRefusal > REFUSAL_NANOS.max() ? 1 : refusalCount + 1;
+    }
+    refusalEndNanos = nowNanos + REFUSAL_NANOS.getDelay(refusalCount - 1);
+  }
+
   private void scheduleSample() {
     long dueNanos = scheduler.getNanos() + SAMPLE_NANOS;
     scheduler.schedule(
@@ -55,7 +74,7 @@ final class BacklogMonitor {
           lateShare +=
               SAMPLE_WEIGHT * ((nowNanos - dueNanos > MAX_LATENESS_NANOS ? 1 : 0) - lateShare);
           if (hasBacklog() && hasGroup.getAsBoolean()) {
-            refusalEndNanos = nowNanos + BUSY_WRITER_MEMORY_NANOS;
+            extendRefusal(nowNanos);
           }
           scheduleSample();
         });

@@ -76,6 +76,28 @@ class WriterChoiceFleetTest {
     assertThat(moved.writes().getAllWrites().getPercentileMillis(99)).isLessThan(110);
   }
 
+  /** As in a cold start, each replica has a backlog while it writes the stream. */
+  @Test
+  void mergesStreamsAfterTransientBacklogOfEveryReplica() {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 3, /* writesPerSecond= */ 200);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+    for (int index = 0; index < 3; index++) {
+      simulation.setWriterContention(25);
+      simulation.runSteadyLoad(Duration.ofSeconds(6));
+      simulation.setContention(1);
+      simulation.runSteadyLoad(Duration.ofSeconds(1));
+    }
+    simulation.setWritesPerReplicaSecond(5500);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+    assertThat(simulation.countStreams()).isEqualTo(2);
+
+    simulation.setWritesPerReplicaSecond(200);
+    simulation.runSteadyLoad(Duration.ofSeconds(15));
+
+    assertThat(simulation.countStreams()).isEqualTo(1);
+    simulation.finish();
+  }
+
   private static void assertStreamCountSettles(FleetSimulation simulation, int expectedCount) {
     simulation.runSteadyLoad(Duration.ofSeconds(4));
     assertThat(simulation.countStreams()).isEqualTo(expectedCount);
