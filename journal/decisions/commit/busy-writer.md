@@ -39,7 +39,7 @@ The cost is that a group can try a slow writer again. Simulated, 22 reference ma
 | Busy time | Moves of the group | Segments | Highest p99 of 10 s, ms | Median p99 of 10 s, ms |
 | --- | --- | --- | --- | --- |
 | Five minutes | 2; 2; 0 | 6,083; 6,065; 5,998 | 114; 111; 103 | 97; 108; 100 |
-| **From 10 s, doubling** | 3; 4; 0 | 6,130; 6,146; 5,998 | 114; 111; 103 | 96; 108; 100 |
+| **From 10 s, doubling** | 3; 4; 0 | 6,130; 6,145; 5,998 | 114; 111; 103 | 96; 108; 100 |
 
 Not built: merges into a writer whose backlog has ended, with the five minutes kept. If the merged group saturated that writer, every other writer would refuse its holders for the rest of that time.
 
