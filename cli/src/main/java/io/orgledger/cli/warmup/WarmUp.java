@@ -3,6 +3,7 @@ package io.orgledger.cli.warmup;
 import io.orgledger.api.Replica;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.embedded.EmbeddedReplica;
+import io.orgledger.internal.log.LogImageWarmUp;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.server.LedgerServer;
 import io.orgledger.server.ServerSettings;
@@ -141,6 +142,7 @@ public final class WarmUp implements AutoCloseable {
     Future<?> lastRequests = load.sendRequests(4 * size.keyCount, deadlineNanos);
     ((EmbeddedReplica) holder).abort();
     EventLoops.waitFor(lastRequests);
+    LogImageWarmUp.indexLogs();
     return successor;
   }
 

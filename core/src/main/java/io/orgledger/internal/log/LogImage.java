@@ -1,17 +1,14 @@
 package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.ChangeRecord;
-import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
-import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
-import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,33 +51,18 @@ public final class LogImage {
     this.root = root;
     this.etag = etag;
     this.runs = runs;
-    for (ByteString batch : root.getBatchesList()) {
-      for (LogRecord record : parseBatch(batch).getRecordsList()) {
-        Delta delta = record.getDelta();
-        rootFragments
-            .computeIfAbsent(record.getKey(), unused -> new ArrayList<>(1))
-            .add(
-                new RecordFragment(
-                    record.getKey(),
-                    record.getRound(),
-                    record.getListing(),
-                    delta.getLastVersion(),
-                    delta.getNextDueMillis(),
-                    delta,
-                    0,
-                    0,
-                    0));
-      }
-    }
-  }
-
-  private RecordBatch parseBatch(ByteString batch) throws CorruptObjectException {
     try {
-      return RecordBatch.parseFrom(batch);
-    } catch (InvalidProtocolBufferException e) {
+      for (ByteString batch : root.getBatchesList()) {
+        BatchScanner.scanBatch(batch, this::addRootFragment);
+      }
+    } catch (IOException e) {
       throw new CorruptObjectException(
           ObjectNames.getRootName(root.getLogId()), "malformed batch: " + e.getMessage());
     }
+  }
+
+  private void addRootFragment(RecordFragment fragment) {
+    rootFragments.computeIfAbsent(fragment.key(), unused -> new ArrayList<>(1)).add(fragment);
   }
 
   /** Estimates the heap that this image retains. */

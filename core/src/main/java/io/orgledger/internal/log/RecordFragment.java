@@ -1,17 +1,17 @@
 package io.orgledger.internal.log;
 
-import io.orgledger.internal.proto.Delta;
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Listing;
 import org.jspecify.annotations.Nullable;
 
-/** One record of a key: either {@code delta} from the root, or a byte range of a run. */
+/** One record of a key: either {@code encodedDelta} from the root, or a range of a run. */
 record RecordFragment(
     String key,
     long round,
     Listing listing,
     long lastVersion,
     long nextDueMillis,
-    @Nullable Delta delta,
+    @Nullable ByteString encodedDelta,
     long runId,
     long offset,
     int length) {}

@@ -1,10 +1,12 @@
 package io.orgledger.internal.log;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads located records from the runs of one log, with one request for neighboring records. */
 final class RecordReads {
@@ -21,9 +24,11 @@ final class RecordReads {
   /** A range ends once its gaps, which no caller reserves, add up to this. */
   private static final int MAX_TOTAL_GAP_BYTES = 256 << 10;
 
+  private final long logId;
   private final RangeReads reads;
   private final Map<String, List<Delta>> deltasByKey = new HashMap<>();
   private final List<StoredRecord> stored = new ArrayList<>();
+  private @Nullable String rootDamage;
 
   private record StoredRecord(RecordQuery query, RecordFragment range, List<Delta> deltas) {
     long getRunId() {
@@ -40,6 +45,7 @@ final class RecordReads {
   }
 
   RecordReads(long logId, StoreClient store) {
+    this.logId = logId;
     reads = new RangeReads(logId, store);
   }
 
@@ -51,14 +57,23 @@ final class RecordReads {
       if (fragment.round() != query.round() || version <= query.afterVersion()) {
         continue;
       }
-      if (fragment.delta() != null) {
-        deltas.add(fragment.delta());
+      if (fragment.encodedDelta() != null) {
+        parseRootDelta(fragment.encodedDelta(), deltas);
       } else if (fragment.length() > 0) {
         stored.add(new StoredRecord(query, fragment, deltas));
       } else {
         // An empty delta lets the replay detect writes that the log no longer has.
         deltas.add(Delta.newBuilder().setAfterVersion(version).setLastVersion(version).build());
       }
+    }
+  }
+
+  private void parseRootDelta(ByteString encodedDelta, List<Delta> deltas) {
+    try {
+      deltas.add(Delta.parseFrom(encodedDelta));
+    } catch (InvalidProtocolBufferException e) {
+      rootDamage =
+          "object " + ObjectNames.getRootName(logId) + ": malformed delta: " + e.getMessage();
     }
   }
 
@@ -72,6 +87,10 @@ final class RecordReads {
       Consumer<Map<String, List<Delta>>> onRead,
       Consumer<String> onMissingRun,
       Consumer<String> onDamage) {
+    if (rootDamage != null) {
+      onDamage.accept(rootDamage);
+      return;
+    }
     stored.sort(
         Comparator.comparingLong(StoredRecord::getRunId).thenComparingLong(StoredRecord::getStart));
     for (int start = 0, end; start < stored.size(); start = end) {
