@@ -73,6 +73,9 @@ final class LogRecovery {
   /** A log whose indexes take longer to read does not delay the recovery of further logs. */
   private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+  /** Just after a seal, the takeovers that writes wait for need the CPU more than the history. */
+  private static final long ARCHIVE_DELAY_NANOS = SECONDS.toNanos(2);
+
   private final long logId;
 
   /** Whether the age of the seal is unknown, so that the offers may be overdue already. */
@@ -109,6 +112,7 @@ final class LogRecovery {
   private long imageBytes;
   private int unlistedKeyCount;
   private boolean isAdmitted;
+  private boolean isArchiveStarted;
   private boolean closed;
   private View offeredView = View.EMPTY;
   private int overdueCount;
@@ -245,6 +249,7 @@ final class LogRecovery {
     if (phase != Phase.BUSY) {
       batchMemory.release();
     }
+    archiveChangesIfDue();
     if (phase == Phase.UNLISTED) {
       readLog(List.of(), records -> listKeys(records.image()));
     } else if (phase == Phase.OFFERING && trimResult != null) {
@@ -262,6 +267,17 @@ final class LogRecovery {
       return offerBatch(selectBatch(freeCount));
     }
     return 0;
+  }
+
+  /** The history cannot close any later time before this. A trim or retirement includes it. */
+  private void archiveChangesIfDue() {
+    if (!isArchiveStarted
+        && image != null
+        && phase != Phase.RETIRING
+        && (isInherited || scheduler.getNanos() - startNanos >= ARCHIVE_DELAY_NANOS)) {
+      isArchiveStarted = true;
+      retirer.archiveChanges(image, () -> {});
+    }
   }
 
   void onAcquired(String key, long round) {
@@ -337,13 +353,13 @@ final class LogRecovery {
     if (closed) {
       return;
     }
-    // The history cannot close any later time before this.
-    retirer.archiveChanges(sealed, () -> {});
     List<ByteString> encodedKeys = sealed.getEncodedKeys();
     // A listing after a trim replaces the previous one, whose heap is still counted.
     if (!isAdmitted
         && !admission.test(
             sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size())) {
+      // The history cannot close any later time before this, and the heap may stay full for long.
+      retirer.archiveChanges(sealed, () -> {});
       return;
     }
     isAdmitted = true;
