@@ -87,14 +87,17 @@ class BatchScannerTest {
   }
 
   @Test
-  void rejectsEveryTruncationThatTheGeneratedParserRejects() {
+  void matchesTheGeneratedParserOnTruncatedBatches() throws IOException {
     for (int length = 1; length < BATCH.size(); length++) {
       ByteString truncated = BATCH.substring(0, length);
+      RecordBatch parsed;
       try {
-        RecordBatch.parseFrom(truncated);
+        parsed = RecordBatch.parseFrom(truncated);
       } catch (InvalidProtocolBufferException e) {
         assertThatThrownBy(() -> scanBatch(truncated)).isInstanceOf(IOException.class);
+        continue;
       }
+      assertMatchesParser(truncated, parsed);
     }
   }
 

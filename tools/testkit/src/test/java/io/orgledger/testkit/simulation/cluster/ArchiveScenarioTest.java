@@ -30,6 +30,7 @@ import io.orgledger.internal.history.PartitionCursor;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.HistoryManifest;
+import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.state.PagedStateStore;
@@ -106,6 +107,33 @@ class ArchiveScenarioTest {
     holder.getProcess().crash();
 
     assertThat(readRecords(KeyRange.ofVersions(0, 5))).hasSize(5);
+  }
+
+  @Test
+  void archivesSealedRootAfterDelayWhileItsKeyHasNoSuccessor() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    scenario.startReplica("b");
+    scenario.saveWrites(holder, 5);
+    scenario.store.addRule(
+        request -> request.isPut(Scenario.HEAD_NAME), StoreFault.FAIL, Duration.ZERO);
+    long logId = holder.getLogId();
+
+    holder.getProcess().crash();
+
+    scenario.world.runFor(Duration.ofMillis(1900));
+    assertThat(hasEndMarker(logId)).isFalse();
+    scenario.world.runFor(Duration.ofMillis(2100));
+    assertThat(hasEndMarker(logId)).isTrue();
+  }
+
+  private boolean hasEndMarker(long logId) {
+    return scenario.store.getObjects().keySet().stream()
+        .map(HistoryNames::parseIntervalName)
+        .anyMatch(
+            interval ->
+                interval != null
+                    && interval.getLogId() == logId
+                    && interval.getKind() == Interval.Kind.KIND_END);
   }
 
   @Test
