@@ -83,6 +83,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [backup-memory](decisions/operations/backup-memory.md) | Exports, imports and fsck are bounded by bytes | Current |
 | [default-off-switches](decisions/operations/default-off-switches.md) | What each switch gains, and why it is off | Current |
 | [feature-level](decisions/operations/feature-level.md) | One feature level, and how it rises | Current |
+| [fleet-scans](decisions/operations/fleet-scans.md) | Partitions of listings, exports, imports and fsck; one GET for each key | Current |
 | [format-upgrade](decisions/operations/format-upgrade.md) | The upgrade to format 2 fences replicas of format 1 | Extended by [feature-level](decisions/operations/feature-level.md) |
 | [hot-key-export](decisions/operations/hot-key-export.md) | Store reads of a key that is checkpointed continuously | Current |
 | [import-format](decisions/operations/import-format.md) | JSON Lines with parts, so that a fragment is detected | Current |

@@ -14,7 +14,7 @@ A scan read 1,024 entries at a time, whatever their size, and an export ran 256 
 | Concurrent imports | Reserve three times the expected size, then resize to the content | Growing while the function runs: two large keys would wait for each other |
 | The lines of an import | Read again from the file, one at a time | |
 | The ids of an import | An external merge sort, which also gives the timestamp order that a restore needs | Packed records in the heap: 1 GB for 30 million ids |
-| fsck | Reserves each key's concurrent pages and each partition's names, in separate budgets | One budget: the listings could take all that their own keys wait for |
+| fsck | Reserves each key's concurrent pages. It also reserved each partition's names, in a separate budget, until [they streamed](fleet-scans.md) | One budget: the listings could take all that their own keys wait for |
 
 ## Figures
 
