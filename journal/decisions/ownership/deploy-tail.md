@@ -92,7 +92,7 @@ After the loss of a third, store requests take three to six times their latency,
 | Release only keys that have been quiet for a second | Blocks as many writes, and removes them from the bracketed series. That would improve the figure and not the system |
 | Offer before the release is saved, if all writes are | Removes the writes that wait for the release, which are the faster half: p99 115 ms for both halves, p50 56 against 66. It gives up rule 2. Not built |
 | Commit beside the head put | A log would have records of a round that may never start. Not built |
-| Reserve the round while the holder serves, and offer once all writes are saved | The only design that blocks no write of a quiet key. It needs reserved rounds |
+| Reserve the round while the holder serves, and offer once all writes are saved | The only design that blocks no write of a quiet key. It needs [reserved rounds](reserved-rounds.md), which only zonal streams use, and with the offer after the release |
 
 ## Wrong guesses
 

@@ -45,7 +45,14 @@ public final class EndedRound {
   }
 
   private EndedRound(StoredHead stored, List<Delta> deltas, Cause cause, boolean isListed) {
-    this(stored.head(), stored.etag(), deltas, cause, isListed);
+    this(
+        stored.skipsRound()
+            ? stored.head().toBuilder().setRound(stored.head().getRound() + 1).build()
+            : stored.head(),
+        stored.etag(),
+        deltas,
+        cause,
+        isListed);
   }
 
   /** The evidence is the put itself, which the store accepts only if the key has no head. */
@@ -85,18 +92,18 @@ public final class EndedRound {
 
   /**
    * Returns null unless {@code records} show the round's release or its log's seal. They were read
-   * from the same root, so they include the round's last write.
+   * from the same root, so they include the round's last write. A reserved round without an acquire
+   * has no records, and those of {@link StoredHead#toPredecessor} count (safety rule 36).
    */
   public static @Nullable EndedRound findInLog(StoredHead stored, LogReader.Records records) {
     Head head = stored.head();
     LogImage image = records.image();
     if (image.getRoot().getLogId() != head.getLogId()
-        || !image.hasRoundEnded(head.getKey(), head.getRound())) {
+        || !image.hasRoundEnded(head.getKey(), head.getRound())
+        || stored.isUnstartedIn(image)) {
       return null;
     }
-    boolean isListed =
-        image.getListings(List.of(head.getKey())).stream()
-            .anyMatch(listing -> listing.round() == head.getRound());
+    boolean isListed = stored.isListedIn(image);
     return new EndedRound(
         stored,
         records.getDeltas(head.getKey()),
@@ -157,7 +164,7 @@ public final class EndedRound {
     return head.hasIdle() ? head.getIdle() : null;
   }
 
-  /** Returns the round, or 0 if the key has no head. */
+  /** Returns the stored head's round, even an unstarted one, or 0 if the key has no head. */
   public long getRound() {
     return head.getRound();
   }

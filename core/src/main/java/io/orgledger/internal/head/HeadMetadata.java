@@ -39,6 +39,13 @@ public final class HeadMetadata {
     hasMarker = true;
   }
 
+  /**
+   * Returns whether the next round's head can be built before this round's last version is known.
+   */
+  public boolean allowsReservation() {
+    return idsHaveRounds && hasMarker;
+  }
+
   public String getEtag() {
     return etag;
   }

@@ -177,6 +177,29 @@ public final class HeadStore {
         onDeleted);
   }
 
+  /**
+   * Like {@link #saveCheckpoint}, but reserves the next round for {@code successorLogId} (rule 33).
+   * The holder may put no further head in its round.
+   */
+  public PendingSwap reserveRound(
+      HeadMetadata current,
+      Snapshot snapshot,
+      long successorLogId,
+      long token,
+      Consumer<@Nullable StoredHead> callback,
+      Consumer<Supplier<PendingSwap>> onDeleted) {
+    Head head = current.createHead(snapshot);
+    Head reserved =
+        head.toBuilder()
+            .setRound(head.getRound() + 1)
+            .setLogId(successorLogId)
+            .setPredecessorLogId(head.getLogId())
+            .setNonce(token)
+            .setPutCount(head.getPutCount() + 1)
+            .build();
+    return putCheckpoint(reserved, current.getEtag(), callback, onDeleted);
+  }
+
   private PendingSwap putCheckpoint(
       Head head,
       String previousEtag,

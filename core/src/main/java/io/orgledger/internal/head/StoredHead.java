@@ -1,5 +1,6 @@
 package io.orgledger.internal.head;
 
+import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
@@ -15,8 +16,17 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** A head with the ETag that a compare-and-swap needs to replace it. */
-public record StoredHead(Head head, String etag) {
+/**
+ * A head with the ETag that a compare-and-swap needs to replace it.
+ *
+ * @param skipsRound whether this is the result of {@link #toPredecessor}, so that the round after
+ *     that of {@code head} is taken
+ */
+public record StoredHead(Head head, String etag, boolean skipsRound) {
+  public StoredHead(Head head, String etag) {
+    this(head, etag, /* skipsRound= */ false);
+  }
+
   public static StoredHead decode(String key, Found found) throws CorruptObjectException {
     String name = ObjectNames.getHeadName(key);
     Head head = ObjectFormat.HEAD.decode(name, found.body(), Head.parser());
@@ -28,7 +38,44 @@ public record StoredHead(Head head, String etag) {
 
   /** Returns this head, once its key's creation marker is known to be stored. */
   public StoredHead withMarker() {
-    return new StoredHead(head.toBuilder().setHasMarker(true).build(), etag);
+    return withHead(head.toBuilder().setHasMarker(true).build());
+  }
+
+  public StoredHead withHead(Head newHead) {
+    return new StoredHead(newHead, etag, skipsRound);
+  }
+
+  /** Returns whether the round starts only with its log's acquire (safety rule 33). */
+  public boolean isReserved() {
+    return head.getPredecessorLogId() != 0;
+  }
+
+  /** Returns whether {@code image}, of this head's log, lists this head's round. */
+  public boolean isListedIn(LogImage image) {
+    return image.getListings(List.of(head.getKey())).stream()
+        .anyMatch(listing -> listing.round() == head.getRound());
+  }
+
+  /** Returns whether the round is reserved, and {@code image}, of its log, lacks its acquire. */
+  public boolean isUnstartedIn(LogImage image) {
+    return isReserved() && !isListedIn(image);
+  }
+
+  /** Returns this reserved head as a checkpoint of the round before it. */
+  public StoredHead toPredecessor() {
+    return new StoredHead(
+        head.toBuilder()
+            .setRound(head.getRound() - 1)
+            .setLogId(head.getPredecessorLogId())
+            .clearPredecessorLogId()
+            .build(),
+        etag,
+        /* skipsRound= */ true);
+  }
+
+  /** Returns the last version of the snapshot. */
+  public long getBaseVersion() {
+    return getBaseVersion(head);
   }
 
   /** Returns whether {@code offer} is for the round of this head. */

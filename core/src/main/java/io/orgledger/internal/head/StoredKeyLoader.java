@@ -1,5 +1,6 @@
 package io.orgledger.internal.head;
 
+import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
@@ -33,7 +34,8 @@ public final class StoredKeyLoader {
   /**
    * The key's state, and the round and log id of the head that it was read from.
    *
-   * @param root the root of the log as it was read; null if the head names none
+   * @param root the root, as it was read, of the log whose seal the round's end depends on; null if
+   *     the head names none
    * @param endedRound null unless the head or that log shows that the round has ended
    * @param isLastChangeInHead whether the head has the last write's change record (rule 49)
    */
@@ -85,7 +87,8 @@ public final class StoredKeyLoader {
     }
     Consumer<LogReader.Result> onRead =
         result -> {
-          if (result instanceof LogReader.Records records) {
+          if (result instanceof LogReader.Records records
+              && !stored.isUnstartedIn(records.image())) {
             replayDeltas(stored, records, onState);
           } else {
             onReplayed.accept(false);
@@ -144,11 +147,68 @@ public final class StoredKeyLoader {
       replayDeltas(stored, null, callback);
       return;
     }
+    readRecords(
+        stored,
+        memory,
+        log -> {
+          if (log instanceof LogReader.Records records && stored.isUnstartedIn(records.image())) {
+            loadPredecessorLog(stored, records, memory, callback);
+          } else {
+            recheckHead(stored, log, memory, callback);
+          }
+        });
+  }
+
+  /** Reads the round before a reserved one, whose acquire {@code reservedLog} lacks (rule 37). */
+  private void loadPredecessorLog(
+      StoredHead reserved,
+      LogReader.Records reservedLog,
+      ReadReservation memory,
+      Consumer<Result> callback) {
+    StoredHead predecessor = reserved.toPredecessor();
+    readRecords(
+        predecessor,
+        memory,
+        log -> {
+          if (log instanceof LogReader.Records records
+              && !predecessor.isListedIn(records.image())) {
+            // The successor's acquire has ended the custody since its log was read.
+            readRecords(reserved, memory, later -> recheckHead(reserved, later, memory, callback));
+          } else {
+            recheckHead(
+                predecessor,
+                log,
+                memory,
+                result -> callback.accept(applyReservation(result, predecessor, reservedLog)));
+          }
+        });
+  }
+
+  /** While its log is open, a reserved round can still start after its predecessor has ended. */
+  private static Result applyReservation(
+      Result result, StoredHead predecessor, LogReader.Records reservedLog) {
+    LogImage image = reservedLog.image();
+    if (result instanceof Loaded loaded
+        && loaded.round() == predecessor.head().getRound()
+        && loaded.endedRound() != null
+        && image.isOpen()) {
+      StoredRoot root = new StoredRoot(image.getRoot(), image.getEtag());
+      return new Loaded(
+          loaded.state(), loaded.round(), loaded.logId(), root, null, loaded.isLastChangeInHead());
+    }
+    return result;
+  }
+
+  private void readRecords(
+      StoredHead stored, ReadReservation memory, Consumer<LogReader.Result> callback) {
     readRecords(stored, ReadReservation.MAX_UNRESERVED_BYTES, memory, callback);
   }
 
   private void readRecords(
-      StoredHead stored, long maxBytes, ReadReservation memory, Consumer<Result> callback) {
+      StoredHead stored,
+      long maxBytes,
+      ReadReservation memory,
+      Consumer<LogReader.Result> callback) {
     Consumer<LogReader.Result> onRead =
         result -> {
           if (result instanceof LogReader.TooLarge large) {
@@ -157,7 +217,7 @@ public final class StoredKeyLoader {
                     stored.head().getSerializedSize() + large.sizeBytes()),
                 () -> readRecords(stored, Long.MAX_VALUE, memory, callback));
           } else {
-            recheckHead(stored, result, memory, callback);
+            callback.accept(result);
           }
         };
     logs.getReader(stored.head().getLogId())
@@ -179,10 +239,15 @@ public final class StoredKeyLoader {
             loadLog(key, changed, memory, callback);
           } else if (!(result instanceof NotModified)) {
             callback.accept(new Corrupt("object " + name + ": deleted during the read"));
-          } else if (log instanceof LogReader.Records records) {
-            replayDeltas(stored, records, callback);
-          } else {
+          } else if (!(log instanceof LogReader.Records records)) {
             callback.accept(new Corrupt(((LogReader.Unreadable) log).reason()));
+          } else if (stored.isUnstartedIn(records.image())) {
+            callback.accept(
+                new Corrupt(
+                    "object %s: neither its log nor its predecessor's lists the key at round %d"
+                        .formatted(name, stored.head().getRound())));
+          } else {
+            replayDeltas(stored, records, callback);
           }
         });
   }

@@ -168,6 +168,9 @@ final class Checkpointer {
     measureKey(held);
     if (backlog.isDue(held)) {
       forceCheckpoint(held);
+    } else if (!held.getListing().isCheckpointed()) {
+      // A reserved round starts with logged writes.
+      onWrite(held, scheduler.getNanos());
     }
   }
 
@@ -417,20 +420,24 @@ final class Checkpointer {
                 checkpointCount.increment();
                 finishCheckpoint(held);
               } else {
-                // Only a takeover replaces the head, so the log is sealed. The key stays in its
-                // checkpoint: if the log is open after all, its records must stay there.
-                String headName = ObjectNames.getHeadName(held.getKey());
-                log.confirmOpen(
-                    () ->
-                        corruption.reportCorruption(
-                            "object " + headName + ": changed during its round"));
+                handleReplacedHead(held);
               }
             },
             retry -> waitForRestoredHead(held, retry));
   }
 
+  /**
+   * Only a takeover replaces the head, so the log is sealed. The key stays in its checkpoint: if
+   * the log is open after all, its records must stay there.
+   */
+  void handleReplacedHead(HeldKey held) {
+    String headName = ObjectNames.getHeadName(held.getKey());
+    log.confirmOpen(
+        () -> corruption.reportCorruption("object " + headName + ": changed during its round"));
+  }
+
   /** The key stays in its checkpoint, and its log keeps the records, until the head is restored. */
-  private void waitForRestoredHead(HeldKey held, Supplier<PendingSwap> retry) {
+  void waitForRestoredHead(HeldKey held, Supplier<PendingSwap> retry) {
     held.headPut = null;
     permits.removeCheckpoint(held);
     corruption.reportCorruption(CreationMarkers.describeDeletedHead(held.getKey()));

@@ -35,6 +35,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ public final class KeyTable {
   private final LogBacklog backlog;
   private final StateEvictor evictor;
   private final Checkpointer checkpointer;
+  private final RoundReserver reserver;
   private final PostStallBarrier postStallBarrier;
   private final TimerQueue timers;
   private final PausedKeys pausedKeys;
@@ -152,6 +155,8 @@ public final class KeyTable {
             settings,
             memory,
             metrics);
+    reserver =
+        new RoundReserver(new HeadStore(headReads, scheduler.getRandom()), checkpointer, settings);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     var pageSweeper = new PageSweeper(scheduler, backgroundStore, stateStore);
     var archive =
@@ -254,7 +259,10 @@ public final class KeyTable {
     return headWriter.createWrites(next, state);
   }
 
-  /** Starts serving the round of {@code stored}, which this log has just put (safety rule 4). */
+  /**
+   * Starts serving the round of {@code stored}, which this log has just put or been offered as
+   * reserved (safety rules 4 and 35).
+   */
   public HeldKey addKey(StoredHead stored, KeyState state, HandoffEvent event) {
     Head head = stored.head();
     checkInvariant(
@@ -288,6 +296,17 @@ public final class KeyTable {
    */
   public void releaseKey(HeldKey held, Runnable onReleased) {
     held.requestRelease(() -> log.releaseKey(held.getListing(), () -> removeKey(held, onReleased)));
+  }
+
+  /**
+   * Like {@link #releaseKey}, but first reserves the next round for {@code successorLogId} if the
+   * key allows that. {@code onReleased} gets the reserved head, or null.
+   */
+  public void reserveAndReleaseKey(
+      HeldKey held, long successorLogId, long token, Consumer<@Nullable StoredHead> onReleased) {
+    var reserved = new AtomicReference<@Nullable StoredHead>();
+    reserver.reserveRoundIfAllowed(held, successorLogId, token, reserved::set);
+    releaseKey(held, () -> onReleased.accept(reserved.get()));
   }
 
   private void removeKey(HeldKey held, Runnable onReleased) {

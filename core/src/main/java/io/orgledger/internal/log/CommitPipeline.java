@@ -168,6 +168,10 @@ final class CommitPipeline {
     }
   }
 
+  boolean isOnZonalStream() {
+    return isStreaming() && stream.isZonal();
+  }
+
   private boolean isStreaming() {
     return stream.isSending();
   }

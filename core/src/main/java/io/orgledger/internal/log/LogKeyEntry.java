@@ -42,6 +42,9 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
   /** While the state is unloaded, the encoded {@link Delta} of the writes that the head lacks. */
   private ByteString unloadedWrites = ByteString.EMPTY;
 
+  /** Until the acquire is logged: the previous round's writes that a reserved head lacks. */
+  private @Nullable Delta copiedWrites;
+
   private long baseVersion;
   private long savedVersion;
   private long loggedVersion;
@@ -94,6 +97,21 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
     savedVersion = baseVersion;
     loggedVersion = baseVersion;
     loggedDueMillis = state.getNextDueMillis();
+  }
+
+  /** Has the acquire log {@code writes}, the last ones of the state (safety rule 35). */
+  void copyWrites(Delta writes) {
+    checkInvariant(
+        loggedListing == null && writes.getLastVersion() == getVersion(),
+        "rule 35: key=%s round=%d at version %d cannot copy writes up to version %d",
+        key,
+        round,
+        getVersion(),
+        writes.getLastVersion());
+    copiedWrites = writes;
+    baseVersion = writes.getAfterVersion();
+    savedVersion = baseVersion;
+    loggedVersion = baseVersion;
   }
 
   public String getKey() {
@@ -393,7 +411,11 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
     } else {
       writeRecord(loggedVersion, output);
     }
-    if (getVersion() == loggedVersion
+    Delta copies = copiedWrites;
+    if (copies != null) {
+      copiedWrites = null;
+    }
+    if (getVersion() == (copies == null ? loggedVersion : copies.getLastVersion())
         || (output.getLength() - start <= maxRecordBytes && lastRunOnlyVersion <= loggedVersion)) {
       loggedDueMillis = getNextDueMillis();
       markLogged(listing, getVersion());
@@ -406,9 +428,10 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
     // The first commit of a round lists the key, whatever happens to its writes.
     output.truncate(start);
     int deltaStart = beginRecord(Listing.LISTING_ACQUIRED, output);
-    output.writeBytes(createEmptyDelta(loggedVersion, loggedDueMillis).toByteString());
+    Delta delta = copies != null ? copies : createEmptyDelta(loggedVersion, loggedDueMillis);
+    output.writeBytes(delta.toByteString());
     output.endField(deltaStart);
-    markLogged(Listing.LISTING_ACQUIRED, loggedVersion);
+    markLogged(Listing.LISTING_ACQUIRED, delta.getLastVersion());
     return true;
   }
 

@@ -164,6 +164,10 @@ public final class LogWriter {
         head.getLogId(),
         logId);
     LogKeyEntry listed = new LogKeyEntry(head.getKey(), head.getRound(), state);
+    long baseVersion = head.getSnapshot().getBuffer().getLastVersion();
+    if (head.getPredecessorLogId() != 0 && state.getVersion() > baseVersion) {
+      listed.copyWrites(state.encodeDelta(baseVersion));
+    }
     changes.appendHeadChanges(head, listed);
     pipeline.markDirty(listed);
     return listed;
@@ -246,6 +250,11 @@ public final class LogWriter {
 
   public void setReachability(Reachability reachability) {
     rootWriter.setReachability(reachability);
+  }
+
+  /** Returns whether commits go to a zonal stream, and so take less time than a head put. */
+  public boolean isOnZonalStream() {
+    return pipeline.isOnZonalStream();
   }
 
   public long getCommitStallNanos() {

@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.key.KeyTable;
+import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Proposal;
+import io.orgledger.internal.proto.ReservingGrant;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.StateStore;
@@ -33,6 +36,8 @@ final class HandoffReceiver {
   private final KeyTable keys;
   private final StateStore stateStore;
   private final PeerOutbox outbox;
+  private final LogWriter log;
+  private final ReservationTokens tokens;
   private final Consumer<String> onKeyGranted;
   private final Map<String, Batch> queuedBatchesByKey = new HashMap<>();
   private final Map<String, Batch> grantedBatchesByKey = new HashMap<>();
@@ -58,6 +63,8 @@ final class HandoffReceiver {
       KeyTable keys,
       StateStore stateStore,
       PeerOutbox outbox,
+      LogWriter log,
+      ReservationTokens tokens,
       Consumer<String> onKeyGranted) {
     this.scheduler = scheduler;
     this.transfers = transfers;
@@ -65,6 +72,8 @@ final class HandoffReceiver {
     this.keys = keys;
     this.stateStore = stateStore;
     this.outbox = outbox;
+    this.log = log;
+    this.tokens = tokens;
     this.onKeyGranted = onKeyGranted;
   }
 
@@ -148,7 +157,18 @@ final class HandoffReceiver {
 
   private void sendGrants(Batch batch, List<String> grantedKeys) {
     if (!placement.isDraining()) {
-      grantedKeys.forEach(key -> outbox.getMessage(batch.holderLogId, key.length()).addGrants(key));
+      grantedKeys.forEach(key -> sendGrant(batch.holderLogId, key));
+    }
+  }
+
+  /** On the regional bucket a reserved round gains nothing, since a commit is as slow as a put. */
+  private void sendGrant(long holderLogId, String key) {
+    OwnershipMessage.Builder message = outbox.getMessage(holderLogId, key.length());
+    if (log.isOnZonalStream()) {
+      message.addReservingGrants(
+          ReservingGrant.newBuilder().setKey(key).setToken(tokens.issueToken(key)));
+    } else {
+      message.addGrants(key);
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.placement.Member;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The holder's side of a planned handoff. It proposes the keys that its view places elsewhere, in
  * batches, and serves each until its successor grants it. Then it commits the release and sends the
- * state, so the successor needs one head put and no read.
+ * state, so the successor needs one head put and no read. For a successor on a zonal stream, the
+ * holder makes that put before the release.
  */
 final class HandoffSender {
   /**
@@ -298,18 +300,27 @@ final class HandoffSender {
         () -> sendProposal(batch, retryCount + 1));
   }
 
-  void receiveGrant(long senderLogId, String key) {
+  /** {@code token} is 0 unless the sender asks for a reserved round. */
+  void receiveGrant(long senderLogId, String key, long token) {
     Move move = moves.get(key);
-    if (move != null && move.successorLogId == senderLogId) {
-      removeMove(move);
-      keys.releaseKey(move.held, () -> sendKey(move.held, senderLogId));
+    if (move == null || move.successorLogId != senderLogId) {
+      return;
+    }
+    removeMove(move);
+    // A reservation costs this replica the head put, which a drain otherwise spreads over the
+    // fleet.
+    if (token == 0 || transfers.isForcedByDeadline()) {
+      keys.releaseKey(move.held, () -> sendKey(move.held, senderLogId, null));
+    } else {
+      keys.reserveAndReleaseKey(
+          move.held, senderLogId, token, reserved -> sendKey(move.held, senderLogId, reserved));
     }
   }
 
-  private void sendKey(HeldKey held, long successorLogId) {
+  private void sendKey(HeldKey held, long successorLogId, @Nullable StoredHead reserved) {
     releasedRounds.addKey(held.getListing());
     releaseCount.increment();
-    Offer offer = releasedRounds.createPlannedOffer(held, successorLogId);
+    Offer offer = releasedRounds.createPlannedOffer(held, successorLogId, reserved);
     outbox.getMessage(successorLogId, offer.getSerializedSize()).addOffers(offer);
   }
 }

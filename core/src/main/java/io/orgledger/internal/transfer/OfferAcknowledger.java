@@ -62,14 +62,26 @@ final class OfferAcknowledger {
 
   /** Sends {@code offer}, without its state, to the holder of a later round to acknowledge. */
   void passOffer(Offer offer, long holderLogId) {
-    outbox
-        .getMessage(holderLogId, offer.getKey().length())
-        .addOffers(
-            Offer.newBuilder()
-                .setKey(offer.getKey())
-                .setRound(offer.getRound())
-                .setLogId(offer.getLogId())
-                .setCustodianLogId(offer.getCustodianLogId())
-                .setPassed(true));
+    sendOffer(copyWithoutState(offer).setPassed(true), holderLogId);
+  }
+
+  /**
+   * Sends {@code offer}, without its state, to the log that the next round is reserved for. That
+   * log may not know of the round, and only it or its seal can end it (safety rule 36).
+   */
+  void redirectOffer(Offer offer, long reservedLogId) {
+    sendOffer(copyWithoutState(offer).setPlanned(true).setUrgent(true), reservedLogId);
+  }
+
+  private void sendOffer(Offer.Builder offer, long logId) {
+    outbox.getMessage(logId, offer.getKey().length()).addOffers(offer);
+  }
+
+  private static Offer.Builder copyWithoutState(Offer offer) {
+    return Offer.newBuilder()
+        .setKey(offer.getKey())
+        .setRound(offer.getRound())
+        .setLogId(offer.getLogId())
+        .setCustodianLogId(offer.getCustodianLogId());
   }
 }

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
@@ -29,6 +31,9 @@ final class ReleasedRounds {
    * so the successor reads further states from the store.
    */
   private static final long MAX_SUPPLIED_BYTES = 1 << 20;
+
+  /** The acquire of a reserved round has these writes in its batch, however full the root is. */
+  private static final int MAX_COPIED_BYTES = 64 << 10;
 
   private final Scheduler scheduler;
   private final LocalPlacement placement;
@@ -117,8 +122,11 @@ final class ReleasedRounds {
     }
   }
 
-  /** Returns the first offer of a released key. If its state is small, it has the final head. */
-  Offer createPlannedOffer(HeldKey held, long successorLogId) {
+  /**
+   * Returns the first offer of a released key. If its state is small, it has the final head, or the
+   * {@code reserved} one and the writes after it (safety rule 34).
+   */
+  Offer createPlannedOffer(HeldKey held, long successorLogId, @Nullable StoredHead reserved) {
     Entry entry = requireNonNull(entries.get(held.getKey()));
     entry.successorLogId = successorLogId;
     Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
@@ -127,6 +135,15 @@ final class ReleasedRounds {
       return builder.build();
     } else if (state == null) {
       addRecords(held.getListing(), builder);
+    } else if (reserved != null) {
+      Delta writes = state.encodeDelta(reserved.getBaseVersion());
+      if (writes.getSerializedSize() <= Math.min(maxOfferBytes, MAX_COPIED_BYTES)) {
+        builder
+            .setHead(reserved.head())
+            .setHeadEtag(reserved.etag())
+            .setHasRecords(true)
+            .addDeltas(writes);
+      }
     } else if (state.getBufferBytes() <= maxOfferBytes) {
       builder
           .setHead(held.getHead().createHead(state.encodeSnapshot()))

@@ -22,6 +22,7 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.IdleMark;
+import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Snapshot;
@@ -53,9 +54,11 @@ final class RoundStarter {
   private final StateStore stateStore;
   private final KeyTable keys;
   private final ReleasedRounds releasedRounds;
+  private final ReservationTokens tokens;
   private final LongSupplier firstRound;
   private final HedgePolicy hedging;
   private final Metrics.Counter conflictCount;
+  private final Metrics.Counter reservedRoundCount;
 
   /** One head put. */
   final class Attempt {
@@ -71,10 +74,11 @@ final class RoundStarter {
     private boolean hedgedImmediately;
     private boolean needsUrgentCommit;
 
-    private Attempt(EndedRound ended, long takeoverStartNanos) {
-      cause = ended.getCause();
-      previousLogId = ended.getLogId();
-      idleMark = ended.findIdleMark();
+    private Attempt(
+        Cause cause, long previousLogId, @Nullable IdleMark idleMark, long takeoverStartNanos) {
+      this.cause = cause;
+      this.previousLogId = previousLogId;
+      this.idleMark = idleMark;
       this.takeoverStartNanos = takeoverStartNanos;
     }
 
@@ -139,6 +143,7 @@ final class RoundStarter {
       StateStore stateStore,
       KeyTable keys,
       ReleasedRounds releasedRounds,
+      ReservationTokens tokens,
       LongSupplier firstRound,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -148,8 +153,10 @@ final class RoundStarter {
     this.stateStore = stateStore;
     this.keys = keys;
     this.releasedRounds = releasedRounds;
+    this.tokens = tokens;
     this.firstRound = firstRound;
     hedging = new HedgePolicy(log.getSettings().hedgeFraction());
+    reservedRoundCount = metrics.getCounter("reserved_rounds_total");
     conflictCount = metrics.getCounter("takeover_conflicts_total");
   }
 
@@ -192,7 +199,7 @@ final class RoundStarter {
     }
     try {
       Snapshot snapshot = stored.openState(stateStore, deltas).encodeSnapshot();
-      return new StoredHead(stored.head().toBuilder().setSnapshot(snapshot).build(), stored.etag());
+      return stored.withHead(stored.head().toBuilder().setSnapshot(snapshot).build());
     } catch (CorruptObjectException e) {
       // A holder that still runs may have checkpointed since the head was read.
       return null;
@@ -238,7 +245,10 @@ final class RoundStarter {
       long takeoverStartNanos,
       Consumer<@Nullable HeldKey> callback,
       Runnable onDeleted) {
-    Attempt attempt = new Attempt(ended, takeoverStartNanos);
+    // The put ends a reserved round of this log that has not started (safety rule 36).
+    tokens.destroyToken(ended.getKey());
+    Attempt attempt =
+        new Attempt(ended.getCause(), ended.getLogId(), ended.findIdleMark(), takeoverStartNanos);
     // Each attempt copies the head to direct memory, and a rejected one reads it back.
     attempt.mayHedge = state.getUnflushedHeadBytes() <= StateSettings.MAX_CARRIED_BYTES;
     attempt.hedgeDelayNanos =
@@ -257,6 +267,41 @@ final class RoundStarter {
             onDeleted);
     attempt.swap.restrictHedges(attempt::isHedgeUseful);
     return attempt;
+  }
+
+  /**
+   * Starts the round that {@code offer} has reserved for this log, without a head put (safety rule
+   * 35). Returns null if it has no such round, or if its token is used or destroyed.
+   */
+  @Nullable HeldKey tryStartReservedRound(Offer offer) {
+    StoredHead stored = new StoredHead(offer.getHead(), offer.getHeadEtag());
+    if (!stored.isReserved()
+        || stored.head().getLogId() != log.getLogId()
+        || !admitsRound(offer.getSerializedSize())
+        || !tokens.tryConsumeToken(offer.getKey(), stored.head().getNonce())) {
+      return null;
+    }
+    KeyState state;
+    try {
+      state = stored.openState(stateStore, offer.getDeltasList());
+    } catch (CorruptObjectException e) {
+      // The takeover replays the same head and records, and reports the damage.
+      return null;
+    }
+    reservedRoundCount.increment();
+    return addKey(
+        stored, state, new Attempt(Cause.RELEASED, offer.getLogId(), null, scheduler.getNanos()));
+  }
+
+  /**
+   * Returns whether {@code stored}, the head of a key that is not held, is reserved for this log,
+   * which has not started its round. If the log has dropped that round, the head is outdated.
+   */
+  boolean isUnstartedOwnRound(StoredHead stored) {
+    LogKeyEntry released = releasedRounds.findListing(stored.head().getKey());
+    return stored.isReserved()
+        && stored.head().getLogId() == log.getLogId()
+        && (released == null || released.getRound() != stored.head().getRound());
   }
 
   /** Returns {@code state} with the version of {@code stored} as its base version. */

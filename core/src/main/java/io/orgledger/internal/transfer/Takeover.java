@@ -408,6 +408,11 @@ final class Takeover {
             && (unresolvedRound != 0
                 || offers.hasOffer(older -> older.getUrgent() || !offer.getUrgent()));
     offers.addOffer(offer);
+    HeldKey held = isWritingHead() ? null : starter.tryStartReservedRound(offer);
+    if (held != null) {
+      finishPut(held);
+      return false;
+    }
     if (!isRunning()) {
       if (!offer.getPlanned()) {
         return !isScheduled;
@@ -605,6 +610,10 @@ final class Takeover {
   }
 
   private void inspectHead(StoredHead stored) {
+    if (starter.isUnstartedOwnRound(stored)) {
+      inspectHead(stored.toPredecessor());
+      return;
+    }
     long logId = stored.head().getLogId();
     boolean isLive = placement.getView().isLive(logId);
     Offer offer = offers.findOffer(stored::matchesOffer);
@@ -625,7 +634,7 @@ final class Takeover {
         && (holderRefusalCount == 0 || logId != holderLogId)
         && logId != placement.getLogId()
         && isLive) {
-      forwardCalls(logId);
+      forwardCalls(stored);
     } else if (offers.isEmpty()
         && unresolvedRound == 0
         && !starter.admitsRequestedKey()
@@ -712,6 +721,10 @@ final class Takeover {
     EndedRound ended = EndedRound.findInLog(stored, records);
     if (ended != null) {
       takeOver(ended);
+    } else if (stored.isUnstartedIn(records.image())
+        && (!records.image().isOpen() || logId == placement.getLogId())) {
+      // The reserved round cannot start any more, except through this takeover (safety rule 36).
+      inspectHead(stored.toPredecessor());
     } else if (logId == placement.getLogId()) {
       releaseAbandonedRound(stored, records);
     } else if (placement.getView().findMember(logId) != null) {
@@ -720,7 +733,7 @@ final class Takeover {
         // The seal came after the read of the root.
         waitForPermit();
       } else {
-        forwardCalls(logId);
+        forwardCalls(stored);
       }
     } else {
       retryAfterBackoff();
@@ -746,12 +759,20 @@ final class Takeover {
         this::fail);
   }
 
-  private void forwardCalls(long logId) {
+  private void forwardCalls(StoredHead stored) {
+    long logId = stored.head().getLogId();
     transitionTo(State.FORWARDING);
     holderLogId = logId;
     forwardingStartNanos = scheduler.getNanos();
     // The holder has a higher round than the offers, and can acknowledge them itself.
-    offers.removeOffers(offer -> acknowledger.passOffer(offer, logId));
+    offers.removeOffers(
+        offer -> {
+          if (stored.isReserved() && stored.toPredecessor().matchesOffer(offer)) {
+            acknowledger.redirectOffer(offer, logId);
+          } else {
+            acknowledger.passOffer(offer, logId);
+          }
+        });
     removeCalls().forEach(call -> router.forwardCall(call, logId, true));
   }
 

@@ -106,9 +106,18 @@ public final class TransferCoordinator implements LocalKeys {
         new ReleasedRounds(scheduler, placement, log, outbox, settings.maxOfferBytes());
     sender =
         new HandoffSender(scheduler, transfers, placement, keys, releasedRounds, outbox, metrics);
+    var tokens = new ReservationTokens(scheduler);
     receiver =
         new HandoffReceiver(
-            scheduler, transfers, placement, keys, stateStore, outbox, this::onKeyGranted);
+            scheduler,
+            transfers,
+            placement,
+            keys,
+            stateStore,
+            outbox,
+            log,
+            tokens,
+            this::onKeyGranted);
     join = new Join(transfers, placement, receiver, outbox);
     var closer = new RoundCloser(scheduler, keys, releasedRounds, sender, heads);
     emptyKeyReleaser = new EmptyKeyReleaser(scheduler, lifetime, closer);
@@ -135,6 +144,7 @@ public final class TransferCoordinator implements LocalKeys {
             stateStore,
             keys,
             releasedRounds,
+            tokens,
             firstRound,
             metrics);
     takeovers =
@@ -312,7 +322,10 @@ public final class TransferCoordinator implements LocalKeys {
     if (message.getProposalsRequested()) {
       sender.receiveProposalRequest(senderLogId);
     }
-    message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key));
+    message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key, /* token= */ 0));
+    message
+        .getReservingGrantsList()
+        .forEach(grant -> sender.receiveGrant(senderLogId, grant.getKey(), grant.getToken()));
     takeovers.receiveAnswers(senderLogId, message.getAnswersList());
     message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
     for (Acquired acquired : message.getAcquiredList()) {

@@ -69,6 +69,7 @@ final class TransferScheduler {
   private int reservedPermitCount;
   private int requestPermitLimit = PERMIT_COUNT;
   private boolean isRecovering;
+  private boolean isForcedByDeadline;
   private boolean dispatchScheduled;
   private Scheduler.@Nullable Cancellable timer;
   private long timerNanos;
@@ -99,6 +100,11 @@ final class TransferScheduler {
   /** While a log is sealed, its keys have no holder, so all permits are used whatever the load. */
   void setRecovering(boolean isRecovering) {
     this.isRecovering = isRecovering;
+  }
+
+  /** Returns whether the latest paced task has started at its deadline, without free CPU. */
+  boolean isForcedByDeadline() {
+    return isForcedByDeadline;
   }
 
   void discardTasks() {
@@ -234,8 +240,14 @@ final class TransferScheduler {
 
   private boolean mayStartPacedTask() {
     TimedTask earliest = deadlineTasks.peek();
-    return earliest != null
-        && getUsedPermitCount() < PERMIT_COUNT
-        && (pacer.hasPermit() || scheduler.getNanos() - earliest.nanos() >= 0);
+    if (earliest == null || getUsedPermitCount() >= PERMIT_COUNT) {
+      return false;
+    }
+    boolean hasPermit = pacer.hasPermit();
+    if (!hasPermit && scheduler.getNanos() - earliest.nanos() < 0) {
+      return false;
+    }
+    isForcedByDeadline = !hasPermit;
+    return true;
   }
 }

@@ -61,6 +61,10 @@ public final class StoreAudit {
     final List<Long> roundBaseVersions = new ArrayList<>();
 
     Head head = Head.getDefaultInstance();
+
+    /** The stored head while its round has no acquire. {@link #head} is then its predecessor's. */
+    @Nullable Head reservedHead;
+
     long savedVersion;
     long savedDueMillis;
     long highestListedRound;
@@ -91,9 +95,17 @@ public final class StoreAudit {
     return getKey(key).savedDueMillis;
   }
 
-  /** Returns the stored head; round 0 if there is none. */
+  /**
+   * Returns the stored head; round 0 if there is none. Until the acquire of a reserved round, it
+   * has the round and the log of its predecessor.
+   */
   public Head getHead(String key) {
     return getKey(key).head;
+  }
+
+  /** Returns the stored head if its round is reserved and has no acquire, and otherwise null. */
+  public @Nullable Head findReservedHead(String key) {
+    return getKey(key).reservedHead;
   }
 
   /** Returns whether the creation marker of {@code key} has landed. */
@@ -294,8 +306,63 @@ public final class StoreAudit {
   }
 
   private void auditHead(Head head) throws CorruptObjectException {
+    AuditedKey audited = getKey(head.getKey());
+    if (audited.reservedHead != null) {
+      auditSkippedRound(audited, audited.reservedHead, head);
+    }
+    if (head.getPredecessorLogId() == 0) {
+      auditStartedHead(audited, head);
+    } else {
+      auditReservation(audited, head);
+    }
+  }
+
+  /** A reserved head is a checkpoint of the round before it, whose log must list the key. */
+  private void auditReservation(AuditedKey audited, Head head) throws CorruptObjectException {
+    Head previous = audited.head;
+    check(
+        head.getRound() == previous.getRound() + 1
+            && head.getPredecessorLogId() == previous.getLogId()
+            && head.getNewWriteCount() == 0
+            && audited.highestAcquiredRound == previous.getRound(),
+        "rule 33: key=%s: round %d is reserved by another log than that of the listed round before",
+        head.getKey(),
+        head.getRound());
+    auditStartedHead(
+        audited,
+        head.toBuilder().setRound(previous.getRound()).setLogId(previous.getLogId()).build());
+    audited.reservedHead = head;
+  }
+
+  /** {@code head} replaces {@code reserved}, whose round has no acquire. */
+  private void auditSkippedRound(AuditedKey audited, Head reserved, Head head) {
+    check(
+        head.getRound() == reserved.getRound() + 1
+            && head.getPredecessorLogId() == 0
+            && (head.getLogId() == reserved.getLogId() || !getLog(reserved.getLogId()).isOpen()),
+        "rule 36: key=%s: round %d replaces the reserved round %d, which can still start",
+        head.getKey(),
+        head.getRound(),
+        reserved.getRound());
+    audited.roundBaseVersions.add(audited.savedVersion);
+    audited.reservedHead = null;
+  }
+
+  /** The first record of the round of {@code reserved} starts that round. */
+  private void auditReservedAcquire(AuditedKey audited, Head reserved) {
+    check(
+        audited.released,
+        "rule 34: key=%s: the reserved round %d starts before the release of the round before",
+        reserved.getKey(),
+        reserved.getRound());
+    audited.roundBaseVersions.add(audited.savedVersion);
+    audited.head = reserved;
+    audited.reservedHead = null;
+    audited.released = false;
+  }
+
+  private void auditStartedHead(AuditedKey audited, Head head) throws CorruptObjectException {
     String key = head.getKey();
-    AuditedKey audited = getKey(key);
     Head previous = audited.head;
     check(
         !head.getHasMarker() || hasMarker(key),
@@ -342,7 +409,7 @@ public final class StoreAudit {
   private void auditTakeover(AuditedKey audited, Head head) {
     Head previous = audited.head;
     check(
-        head.getRound() == previous.getRound() + 1,
+        head.getRound() == audited.roundBaseVersions.size() + 1,
         "promise 2: key=%s: round %d replaces round %d",
         head.getKey(),
         head.getRound(),
@@ -516,6 +583,12 @@ public final class StoreAudit {
 
   private void auditRecords(long logId, AuditedKey audited, List<Range> ranges)
       throws CorruptObjectException {
+    Head reserved = audited.reservedHead;
+    if (reserved != null
+        && reserved.getLogId() == logId
+        && ranges.stream().anyMatch(range -> range.round() == reserved.getRound())) {
+      auditReservedAcquire(audited, reserved);
+    }
     long headRound = audited.head.getRound();
     boolean releases = false;
     for (Range range : ranges) {

@@ -94,12 +94,15 @@ public final class Simulation {
             ? new ArchiveCheck(
                 cluster.getWorld(), cluster.getAudit(), cluster.getModel(), workload.getKeys())
             : null;
+    var reservations = new ReservationFaults(cluster, processes, workload.getKeys());
+    reservations.start();
     workload.start();
     faults.start();
     cluster.getWorld().runFor(sampler.sampleMillis(4000, 25_000));
     workload.stop();
     faults.stop();
     zonal.stop();
+    reservations.stop();
     featureLevel.stop();
     cluster.getWorld().getNetwork().setMaxLatency(MAX_HEALTHY_LATENCY);
     if (ledger != null) {
