@@ -40,9 +40,9 @@ Page reads per write in the steady state, from `orgledger model --cost keys --ke
 | --- | --- | --- | --- |
 | 1,024 MB; 358 MB | 0.110 | 0.056 | 0.027 |
 | 896 MB; 313 MB | | | 0.044 |
-| 512 MB; 179 MB, in which the states do not fit either | 0.84 | 0.56 | |
+| 512 MB; 179 MB, in which the states do not fit either | 0.84 | 0.56 | 0.22 |
 
-The second row is about what a 1 GB replica has once the states are subtracted.
+The second row is about what a 1 GB replica has once the states are subtracted. With 5,000 keys and 512 MB, the figure stays 0.006 at 375 writes/s, and falls from 0.043 to 0.011 at 940.
 
 One real replica on two shared cores, with 12,500 uniform keys, 216 million preloaded ids and 2,500 writes/s, for 15 s after 35 s of warm-up. One run each, and all totals were right. Downloads include the history's.
 
@@ -50,7 +50,11 @@ One real replica on two shared cores, with 12,500 uniform keys, 216 million prel
 | --- | --- | --- | --- | --- | --- |
 | 512 MB | Before | 0.125 | 8.4 | 158 | 100 |
 | 512 MB | Narrowing by use | 0.083 | 1.9 | 136 | 91 |
+| 512 MB | And ribbons | 0.082 | 3.5 | 125 | 95 |
+| 1 GB | Before | 0.003 | 0.3 | 103 | 86 |
 | 1 GB | And ribbons | 0.001 | 0.3 | 100 | 91 |
+
+Converting these filters takes at least 216 s, so the runs are too short to show the ribbons' gain. A single day's ids already fitted 1 GB; the steady state did not.
 
 With filters that fit, `StateBenchmark hot 6000000` took 2,427, 2,263 and 1,945 ns per write before, and 2,149, 2,112 and 1,998 after.
 Zipf keys, the gain of widths by use alone, and a handoff with narrowed filters were not measured.
