@@ -32,18 +32,19 @@ The model shows that a seal of the holder could start the reserved round, as lon
 
 ## Results
 
-Simulated with `simulate --deploy 18 --zonal`, before and after, one run for each row. Times are in ms. The first two rows have 1,000 keys for each replica, 4 restarts and a warm-up of 4 s.
+Simulated with `simulate --deploy 18 --zonal`, before and after, one run for each row. Times are in ms. The first three rows have 1,000 keys for each replica, 4 restarts and a warm-up of 4 s.
 
 | Seed, CPU scale | Bracketed writes | Bracketed p99 | `handoff` p99 | Slowest `handoff` write | Puts |
 | --- | ---: | --- | --- | --- | --- |
 | 21, 0.1 | 1,218 | 53; 31 | 32; 28 | 113; 48 | 11,001; 10,894 |
 | 22, 0.1 | 1,142 | 49; 30 | 32; 28 | 122; 43 | |
+| 23, 0.1 | 1,151 | 53; 30 | 32; 28 | 97; 44 | |
 | 299668492736, 0.1 | 429 | 47; 33 | 29; 29 | 118; 164 | 84,070; 83,963 |
 | 11, 0.5, 2 restarts | 114 | 47; 45 | 40; 38 | 103; 69 | 21,441; 21,429 |
 | 12, 1, 2 restarts | 96 | 61; 73 | 50; 51 | 96; 219 | 22,693; 21,688 |
 
 **The bracketed p99 is at its target, not under it.** It is 2 to 4 ms above that of the other writes. Without spare CPU there is no gain, and the slowest write was slower; that was not traced.
-The third and fourth rows precede the CPU rule below. Real processes and Zipf keys were not measured.
+The fourth and fifth rows precede the CPU rule below. Real processes and Zipf keys were not measured.
 
 ## What it costs
 
