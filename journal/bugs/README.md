@@ -31,6 +31,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [One batch over many keys stopped every replica](fixed/commit/batch-stalls-protocol-thread.md)
 - [A closed log retained its states and reservations](fixed/commit/closed-log-retains-memory.md)
+- [A cold start kept commit streams apart for five minutes](fixed/commit/cold-start-keeps-streams-apart.md)
 - [A long commit interval delayed failover](fixed/commit/commit-interval-delays-failover.md)
 - [A replica that lost the store and then its peers did not refuse requests](fixed/commit/cut-off-after-fence.md)
 - [The simulator's erasure check matched by chance](fixed/commit/erasure-check-false-match.md)
