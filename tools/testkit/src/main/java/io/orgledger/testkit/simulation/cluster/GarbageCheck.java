@@ -22,10 +22,12 @@ import io.orgledger.testkit.audit.Violation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the objects that an idle cluster should have retired or deleted. */
@@ -48,6 +50,11 @@ public final class GarbageCheck {
    * none.
    */
   public @Nullable String findLogGarbage() {
+    return findLogGarbage(name -> true);
+  }
+
+  /** Like {@link #findLogGarbage()}, for the segments whose names {@code isChecked} accepts. */
+  public @Nullable String findLogGarbage(Predicate<String> isChecked) {
     List<Long> liveLogIds =
         cluster.getLiveReplicas().stream().map(SimulatedReplica::getLogId).toList();
     for (Root root : audit.getRoots()) {
@@ -64,12 +71,12 @@ public final class GarbageCheck {
         return "rule 12: the unreferenced runs " + runs + " still exist";
       }
       for (String name : listObjects(ObjectNames.getSlotPrefix(root.getLogId()))) {
-        if (!isTombstone(name)) {
+        if (isChecked.test(name) && !isTombstone(name)) {
           return "rule 18: the segment " + name + " still exists";
         }
       }
     }
-    String zonalGarbage = findZonalGarbage();
+    String zonalGarbage = findZonalGarbage(isChecked);
     if (zonalGarbage != null) {
       return zonalGarbage;
     }
@@ -79,12 +86,20 @@ public final class GarbageCheck {
         : "the member objects of " + liveLogIds.size() + " replicas are " + members;
   }
 
+  /** Returns the names of the logs' objects in the regional and the zonal buckets. */
+  public Set<String> listLogObjects() {
+    Set<String> names = new HashSet<>(listObjects(ObjectNames.LOG_PREFIX));
+    cluster.getErasures().listZonalObjects().forEach(objects -> names.addAll(objects.keySet()));
+    return names;
+  }
+
   /** The segments of a deferred log wait for an erasure or fsck once its recoverer has died. */
-  private @Nullable String findZonalGarbage() {
+  private @Nullable String findZonalGarbage(Predicate<String> isChecked) {
     for (Map<String, Found> objects : cluster.getErasures().listZonalObjects()) {
       for (Map.Entry<String, Found> object : objects.entrySet()) {
         ObjectNames.SlotName slot = ObjectNames.parseSlotName(object.getKey());
         if (slot != null
+            && isChecked.test(object.getKey())
             && !isTombstone(object.getKey(), object.getValue())
             && listObjects(ZonalNames.getUncollectedLogName(slot.logId())).isEmpty()) {
           return "rule 32: the zonal segment " + object.getKey() + " still exists";

@@ -111,11 +111,15 @@ final class LivenessCheck {
     blocking.waitUntilContained(blockCounts);
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
-    waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
+    // On tiny pages, merges can put new segments for minutes. Those are checked once they end.
+    Predicate<String> isChecked =
+        hasDefaultPages() ? name -> true : garbage.listLogObjects()::contains;
+    waitUntilResolved(() -> garbage.findLogGarbage(isChecked), CLEANUP_TIMEOUT);
     waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
     waitForMerges();
     waitUntilResolved(this::findLeakedReservation, CLEANUP_TIMEOUT);
     waitUntilResolved(this::findLeakedSlot, CLEANUP_TIMEOUT);
+    waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
     // Last, since a checkpoint during such a read may fail it, and the caller then reads the store.
     checkReads(key -> cluster.submitNoTakeoverRead(sampleReplica(), key, WRITE_TIMEOUT));
   }
@@ -132,6 +136,10 @@ final class LivenessCheck {
     }
     world.runFor(STABLE_PERIOD);
     checkWrites(List.copyOf(keys));
+  }
+
+  private boolean hasDefaultPages() {
+    return cluster.getSettings().engine().state().equals(StateSettings.DEFAULT);
   }
 
   /** Polls {@code findProblem}, which returns null once there is none. */
@@ -194,8 +202,7 @@ final class LivenessCheck {
    * With the default pages and cache, nothing extends it.
    */
   private void waitForJobs() {
-    boolean hasDefaultLimits = cluster.getSettings().engine().state().equals(StateSettings.DEFAULT);
-    Duration timePerJob = hasDefaultLimits ? Duration.ZERO : TIME_PER_JOB;
+    Duration timePerJob = hasDefaultPages() ? Duration.ZERO : TIME_PER_JOB;
     long startNanos = world.getNanos();
     Map<String, Long> startVersions = new LinkedHashMap<>();
     keys.forEach(key -> startVersions.put(key, audit.getSavedVersion(key)));
@@ -223,7 +230,7 @@ final class LivenessCheck {
    * {@link #MERGE_PROGRESS_TIMEOUT}. With the default pages, they start at once.
    */
   private void waitForMerges() {
-    if (cluster.getSettings().engine().state().equals(StateSettings.DEFAULT)) {
+    if (hasDefaultPages()) {
       return;
     }
     int minCount = countIdRuns();
