@@ -19,10 +19,11 @@ import io.orgledger.internal.store.ZonalNames;
 import io.orgledger.internal.stream.StreamFormat;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.audit.Violation;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -39,6 +40,7 @@ public final class GarbageCheck {
 
   private final SimulatedCluster cluster;
   private final StoreAudit audit;
+  private final Map<String, Long> firstSeenNanos = new HashMap<>();
 
   public GarbageCheck(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -50,11 +52,19 @@ public final class GarbageCheck {
    * none.
    */
   public @Nullable String findLogGarbage() {
-    return findLogGarbage(name -> true);
+    String garbage = findGarbageExceptSegments();
+    return garbage != null ? garbage : findSegment(name -> true);
   }
 
-  /** Like {@link #findLogGarbage()}, for the segments whose names {@code isChecked} accepts. */
-  public @Nullable String findLogGarbage(Predicate<String> isChecked) {
+  /** Describes a segment that an earlier call saw at least {@code maxAge} ago; null if none. */
+  public @Nullable String findOldSegment(Duration maxAge) {
+    long nowNanos = cluster.getWorld().getNanos();
+    return findSegment(
+        name ->
+            nowNanos - firstSeenNanos.computeIfAbsent(name, key -> nowNanos) >= maxAge.toNanos());
+  }
+
+  public @Nullable String findGarbageExceptSegments() {
     List<Long> liveLogIds =
         cluster.getLiveReplicas().stream().map(SimulatedReplica::getLogId).toList();
     for (Root root : audit.getRoots()) {
@@ -70,15 +80,6 @@ public final class GarbageCheck {
       if (runs.size() > (isLive ? MAX_PENDING_RUN_COUNT : 0)) {
         return "rule 12: the unreferenced runs " + runs + " still exist";
       }
-      for (String name : listObjects(ObjectNames.getSlotPrefix(root.getLogId()))) {
-        if (isChecked.test(name) && !isTombstone(name)) {
-          return "rule 18: the segment " + name + " still exists";
-        }
-      }
-    }
-    String zonalGarbage = findZonalGarbage(isChecked);
-    if (zonalGarbage != null) {
-      return zonalGarbage;
     }
     Set<String> members = listObjects(ObjectNames.MEMBER_PREFIX);
     return members.size() == liveLogIds.size()
@@ -86,22 +87,26 @@ public final class GarbageCheck {
         : "the member objects of " + liveLogIds.size() + " replicas are " + members;
   }
 
-  /** Returns the names of the logs' objects in the regional and the zonal buckets. */
-  public Set<String> listLogObjects() {
-    Set<String> names = new HashSet<>(listObjects(ObjectNames.LOG_PREFIX));
-    cluster.getErasures().listZonalObjects().forEach(objects -> names.addAll(objects.keySet()));
-    return names;
+  private @Nullable String findSegment(Predicate<String> filter) {
+    for (Root root : audit.getRoots()) {
+      for (String name : listObjects(ObjectNames.getSlotPrefix(root.getLogId()))) {
+        if (!isTombstone(name) && filter.test(name)) {
+          return "rule 18: the segment " + name + " still exists";
+        }
+      }
+    }
+    return findZonalSegment(filter);
   }
 
   /** The segments of a deferred log wait for an erasure or fsck once its recoverer has died. */
-  private @Nullable String findZonalGarbage(Predicate<String> isChecked) {
+  private @Nullable String findZonalSegment(Predicate<String> filter) {
     for (Map<String, Found> objects : cluster.getErasures().listZonalObjects()) {
       for (Map.Entry<String, Found> object : objects.entrySet()) {
         ObjectNames.SlotName slot = ObjectNames.parseSlotName(object.getKey());
         if (slot != null
-            && isChecked.test(object.getKey())
             && !isTombstone(object.getKey(), object.getValue())
-            && listObjects(ZonalNames.getUncollectedLogName(slot.logId())).isEmpty()) {
+            && listObjects(ZonalNames.getUncollectedLogName(slot.logId())).isEmpty()
+            && filter.test(object.getKey())) {
           return "rule 32: the zonal segment " + object.getKey() + " still exists";
         }
       }

@@ -64,6 +64,9 @@ final class LivenessCheck {
   /** Excludes the keys that are rightly refused because their owner holds too many. */
   private final List<String> keys;
 
+  /** Runs after each poll interval of a wait. */
+  private Runnable pollCheck = () -> {};
+
   LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
     this.cluster = cluster;
     this.sampler = sampler;
@@ -111,15 +114,18 @@ final class LivenessCheck {
     blocking.waitUntilContained(blockCounts);
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
-    // On tiny pages, merges can put new segments for minutes. Those are checked once they end.
-    Predicate<String> isChecked =
-        hasDefaultPages() ? name -> true : garbage.listLogObjects()::contains;
-    waitUntilResolved(() -> garbage.findLogGarbage(isChecked), CLEANUP_TIMEOUT);
+    // On tiny pages, merges can put new segments for minutes, so each segment has its own deadline.
+    pollCheck = () -> checkSegmentAges(garbage);
+    pollCheck.run();
+    waitUntilResolved(
+        hasDefaultPages() ? garbage::findLogGarbage : garbage::findGarbageExceptSegments,
+        CLEANUP_TIMEOUT);
     waitUntilResolved(() -> garbage.findPageGarbage(keys), CLEANUP_TIMEOUT);
     waitForMerges();
     waitUntilResolved(this::findLeakedReservation, CLEANUP_TIMEOUT);
     waitUntilResolved(this::findLeakedSlot, CLEANUP_TIMEOUT);
     waitUntilResolved(garbage::findLogGarbage, CLEANUP_TIMEOUT);
+    pollCheck = () -> {};
     // Last, since a checkpoint during such a read may fail it, and the caller then reads the store.
     checkReads(key -> cluster.submitNoTakeoverRead(sampleReplica(), key, WRITE_TIMEOUT));
   }
@@ -138,6 +144,18 @@ final class LivenessCheck {
     checkWrites(List.copyOf(keys));
   }
 
+  private void runPollInterval() {
+    world.runFor(POLL_INTERVAL);
+    pollCheck.run();
+  }
+
+  private static void checkSegmentAges(GarbageCheck garbage) {
+    String segment = garbage.findOldSegment(CLEANUP_TIMEOUT);
+    if (segment != null) {
+      throw new Violation(segment + " after " + CLEANUP_TIMEOUT);
+    }
+  }
+
   private boolean hasDefaultPages() {
     return cluster.getSettings().engine().state().equals(StateSettings.DEFAULT);
   }
@@ -149,7 +167,7 @@ final class LivenessCheck {
       if (world.getNanos() >= deadlineNanos) {
         throw new Violation(problem + " after " + timeout);
       }
-      world.runFor(POLL_INTERVAL);
+      runPollInterval();
     }
   }
 
@@ -220,7 +238,7 @@ final class LivenessCheck {
                 elapsed,
                 writeCount);
           });
-      world.runFor(POLL_INTERVAL);
+      runPollInterval();
     }
   }
 
@@ -237,7 +255,7 @@ final class LivenessCheck {
     long progressNanos = world.getNanos();
     while ((findLeakedReservation() != null || findLeakedSlot() != null)
         && world.getNanos() - progressNanos < MERGE_PROGRESS_TIMEOUT.toNanos()) {
-      world.runFor(POLL_INTERVAL);
+      runPollInterval();
       if (countIdRuns() < minCount) {
         minCount = countIdRuns();
         progressNanos = world.getNanos();
