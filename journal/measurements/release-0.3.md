@@ -50,3 +50,33 @@ Seeds from 81000000 at b94b91a6 acknowledged 3.5 million writes. None lost a wri
 | 81005392 | An edit on a holder whose clock was behind revived a job's run. [Fixed](../decisions/time/clocks.md) |
 | 81005380 | The host's clock and the store's were both 10 minutes behind, so a period end was rejected as in the future. The check now accepts the rejection of a period end or event in a run in which both clocks have shown its time as future |
 | 81012919 | A replica at its key limit refused a new key, which the check allows. The last attempt timed out first, and the check did not recognize that answer. It now requires the refusal of one further attempt |
+
+## 04821e5a against 80cabaaf
+
+The same method, now with change history, idle keys and adaptive weights on by default. Each deploy had 32 restarts.
+
+| Figure | Old | New | Old | New | Old | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steal | 83 | 14 | 5 | 6 | 5 | 19 |
+| `bracketed_handoff` p99 | 193 | 168 | 196 | 154 | 196 | 164 |
+| `handoff` p99 | 180 | 164 | 175 | 149 | 171 | 156 |
+| Slowest write | 610 | 338 | 696 | 356 | 598 | 545 |
+| Replica CPU per write, µs | 932 | 1,045 | 902 | 1,016 | 886 | 1,023 |
+| Heap after a collection, MB | 325 | 427 | 334 | 425 | 325 | 430 |
+| Fallbacks to root commits | | 338 | | 168 | | 394 |
+| Kill, first second, p99 | 860 | 371 | 758 | 285 | 717 | 315 |
+
+The handoff p99 is worse than at 898597de: see [the open bug](../bugs/open/periods-of-stream-fallbacks.md). The mistake was to turn the history on by default before a run at this size.
+Head puts are $0.735 of the deploy's $0.87 for each million writes, and the history's objects $0.009.
+
+## 20,000 fresh seeds at fe5156d6
+
+Seeds from 92000000 acknowledged 3.3 million writes. None lost a write or applied one twice, and two missed a deadline.
+
+| Seed | Cause |
+| --- | --- |
+| 92003532 | A webhook's second attempt comes 30.8 s after its first, and the check allows 20 s without progress. With longer timeouts the seed passes |
+| 92015118 | A store read has no response. That is the symptom of reads that start over at each checkpoint while a zonal bucket is down; this seed was not traced |
+
+The fixed seed 93 showed that the garbage check was wrong: on tiny pages, merges put new segments for over 2 minutes, and it reported one that was 0.5 s old.
+Its first replacement gave such segments no age limit until the replica was idle, which a review found weaker. Each segment now has 2 minutes from its first listing.
