@@ -5,5 +5,11 @@ With 16 replicas, 15,000 HTTP writes a second and default settings, the handoff 
 The p99 of each second alternates between about 90 ms and 150 to 220 ms. Two of six runs had that before any fault, and unmoved keys are as slow as moved ones, so handoffs are not the cause.
 The three deploys had 338, 168 and 394 fallbacks from a stream to root commits. Steal was 6 to 19 core-seconds, and no replica lowered its weight.
 
-The cause is not traced. Change history became the default between the two builds, and makes each segment larger. Its earlier figures, 1 ms more p99, came from three replicas at 1,125 writes a second and from the simulator, and did not predict this load.
-80cabaaf also lacks the [shorter busy time of a writer](../fixed/commit/cold-start-keeps-streams-apart.md).
+**Change history causes it.** Steady runs of 40 s at fe5156d6, alternately, on an idle machine:
+
+| | Off | On | Off | On |
+| --- | --- | --- | --- | --- |
+| Write p99, ms | 81 | 150 | 80 | 108 |
+| Fallbacks | 0 | 120 | 0 | 13 |
+
+The mechanism is not traced. Records make each segment larger, and the archive's work may stall a stream writer. The history's earlier figure, 1 ms more p99, came from three replicas at 1,125 writes a second, and did not predict this load.
