@@ -18,7 +18,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)
 - [Packet loss of under 1 s seals a healthy replica (open)](open/packet-loss-seals.md)
-- [The write p99 doubles for periods of seconds](open/periods-of-stream-fallbacks.md)
 - [The soak sometimes exceeds its latency bound](open/soak-exceeds-latency-bound.md)
 - [A replica without access to one prefix kept its keys](open/prefix-fault-keeps-keys.md)
 - [A root that nobody can put blocks its keys (open)](open/root-that-nobody-can-put.md)

@@ -66,7 +66,7 @@ The same method, now with change history, idle keys and adaptive weights on by d
 | Fallbacks to root commits | | 338 | | 168 | | 394 |
 | Kill, first second, p99 | 860 | 371 | 758 | 285 | 717 | 315 |
 
-The handoff p99 is worse than at 898597de: see [the open bug](../bugs/open/periods-of-stream-fallbacks.md). The mistake was to turn the history on by default before a run at this size.
+The handoff p99 is worse than at 898597de: see [the bug](../bugs/fixed/commit/periods-of-stream-fallbacks.md). The mistake was to turn the history on by default before a run at this size.
 Head puts are $0.735 of the deploy's $0.87 for each million writes, and the history's objects $0.009.
 
 ## 20,000 fresh seeds at fe5156d6

@@ -42,8 +42,11 @@ import org.jspecify.annotations.Nullable;
  * below every pin.
  */
 final class StreamWriter {
-  /** Beyond this, repeating the unconfirmed batches would keep a saturated store saturated. */
-  private static final int MAX_BYTES_IN_FLIGHT = 96 << 10;
+  /**
+   * Bounds the upload rate of repeated batches: a put waits one interval for each multiple of this
+   * size that it repeats (journal/bugs/fixed/commit/periods-of-stream-fallbacks.md).
+   */
+  private static final int REPEATED_BYTES_PER_INTERVAL = 192 << 10;
 
   /** Bounds the slots that a seal or a store read has to fetch. */
   private static final int MAX_PINNED_SLOT_COUNT = 1024;
@@ -333,9 +336,12 @@ final class StreamWriter {
         && reservations.isReserved(nextSlot)
         && !isWindowFull
         && pacer.hasCapacity(scheduler.getNanos())
-        && attachments.values().stream().anyMatch(Attachment::hasNewBatch)
-        && attachments.values().stream().mapToLong(Attachment::getBytesInFlight).sum()
-            <= MAX_BYTES_IN_FLIGHT;
+        && attachments.values().stream().anyMatch(Attachment::hasNewBatch);
+  }
+
+  private long computeRepetitionDelayNanos() {
+    long byteCount = attachments.values().stream().mapToLong(Attachment::getBytesInFlight).sum();
+    return byteCount / REPEATED_BYTES_PER_INTERVAL * clock.getIntervalNanos();
   }
 
   private void putSegment() {
@@ -347,7 +353,8 @@ final class StreamWriter {
       return;
     }
     String name = ObjectNames.getSlotName(logId, streamNumber, nextSlot);
-    if (pacer.getNanosSinceLastStart(scheduler.getNanos()) < store.getMinPutIntervalNanos(name)) {
+    if (pacer.getNanosSinceLastStart(scheduler.getNanos())
+        < Math.max(store.getMinPutIntervalNanos(name), computeRepetitionDelayNanos())) {
       schedulePut();
       return;
     }

@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.ServiceLimits;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
@@ -31,6 +32,26 @@ class StreamFleetTest {
 
     assertThat(phase.putCount() / DURATION.toSeconds()).isLessThan(95);
     assertThat(phase.writes().getAllWrites().getPercentileMillis(99)).isLessThan(120);
+  }
+
+  /** A stream that waits for each put before the next has a p99 of about 150 ms. */
+  @Test
+  void overlapsPutsOfLargeSegments() {
+    var settings =
+        new FleetSettings(
+            2,
+            500,
+            20_000,
+            Duration.ZERO,
+            /* commitStreamEnabled= */ true,
+            HistorySettings.DEFAULT);
+    var fleet = new FleetSimulation(1, settings, 1);
+    fleet.setSlowdown(0.01);
+
+    Phase phase = fleet.runSteadyLoad(Duration.ofSeconds(2));
+    fleet.finish();
+
+    assertThat(phase.writes().getAllWrites().getPercentileMillis(99)).isLessThan(110);
   }
 
   @Test
