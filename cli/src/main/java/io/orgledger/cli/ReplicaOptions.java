@@ -74,6 +74,12 @@ final class ReplicaOptions {
   @Nullable String metricsToken;
 
   @Option(
+      names = "--tokens-file",
+      paramLabel = "JSON",
+      description = "HTTP tokens with scopes and organization prefixes. Read again every second.")
+  @Nullable Path tokensFile;
+
+  @Option(
       names = "--tls-cert",
       paramLabel = "PEM",
       description =
@@ -255,6 +261,7 @@ final class ReplicaOptions {
         privateKey,
         httpThreadCount,
         Duration.ofSeconds(httpIdleTimeoutSeconds),
-        metricsToken);
+        metricsToken,
+        tokensFile);
   }
 }

@@ -15,7 +15,9 @@ import io.orgledger.server.http.RequestDispatcher;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ public final class LedgerServer implements AutoCloseable {
   private static final Duration REPLICA_START_TIMEOUT = Duration.ofSeconds(5);
 
   private static final long READINESS_POLL_MILLIS = 10;
+  private static final long TOKEN_RELOAD_MILLIS = 1000;
 
   private final Vertx vertx;
   private final ServerSettings settings;
@@ -49,19 +52,29 @@ public final class LedgerServer implements AutoCloseable {
   private LedgerServer(
       Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
     this.settings = settings;
+    var accessControl =
+        new AccessControl(
+            settings.apiToken(),
+            settings.adminToken(),
+            settings.metricsToken(),
+            settings.tokensFile());
     HttpMemory memory = new HttpMemory(budget);
     workers = new BodyWorkers(memory, settings.threadCount());
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             Endpoints.newRouter(
                 replica, memory, isOverloaded, () -> warmingUp, settings.threadCount(), drainEnd),
-            new AccessControl(settings.apiToken(), settings.adminToken(), settings.metricsToken()),
+            accessControl,
             memory,
             workers,
             replicaStart);
     vertx = EventLoops.newVertx(settings.threadCount());
     listener = new HttpListener(vertx, dispatcher, replica::isReady, settings.idleTimeout());
     pollReadiness(replica, System.nanoTime() + REPLICA_START_TIMEOUT.toNanos());
+    if (settings.tokensFile() != null) {
+      Callable<Object> reload = Executors.callable(accessControl::reloadTokens);
+      vertx.setPeriodic(TOKEN_RELOAD_MILLIS, unused -> vertx.executeBlocking(reload));
+    }
   }
 
   private void pollReadiness(Replica replica, long deadlineNanos) {
@@ -75,6 +88,7 @@ public final class LedgerServer implements AutoCloseable {
   /**
    * Starts listening.
    *
+   * @throws IllegalArgumentException if the file of tokens is unreadable or invalid
    * @throws IllegalStateException if the address cannot be bound or the TLS files cannot be used
    */
   public static LedgerServer start(Replica replica, ServerSettings settings) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the number of event loops
  * @param idleTimeout how long a connection may be silent while it awaits no answer
  * @param metricsToken a bearer token that can only read {@code /metrics}
+ * @param tokensFile further tokens with scopes, read again every second; it can replace {@code
+ *     apiToken}
  */
 public record ServerSettings(
     InetSocketAddress address,
@@ -26,7 +28,8 @@ public record ServerSettings(
     @Nullable Path privateKey,
     int threadCount,
     Duration idleTimeout,
-    @Nullable String metricsToken) {
+    @Nullable String metricsToken,
+    @Nullable Path tokensFile) {
   /** Above the 60 s of common load balancers, which must close an idle connection first. */
   public static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -68,6 +71,28 @@ public record ServerSettings(
         null);
   }
 
+  /** Creates settings without a file of tokens. */
+  public ServerSettings(
+      InetSocketAddress address,
+      @Nullable String apiToken,
+      @Nullable String adminToken,
+      @Nullable Path certificateChain,
+      @Nullable Path privateKey,
+      int threadCount,
+      Duration idleTimeout,
+      @Nullable String metricsToken) {
+    this(
+        address,
+        apiToken,
+        adminToken,
+        certificateChain,
+        privateKey,
+        threadCount,
+        idleTimeout,
+        metricsToken,
+        null);
+  }
+
   /** Refuses settings that would expose the API without authentication. */
   public ServerSettings {
     // No header can carry the line feed at the end of a token's file.
@@ -77,11 +102,11 @@ public record ServerSettings(
     if (address.isUnresolved()) {
       throw new IllegalArgumentException("--http host " + address.getHostString() + " is unknown");
     }
-    if (apiToken == null && !address.getAddress().isLoopbackAddress()) {
+    if (apiToken == null && tokensFile == null && !address.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(
           "--http host "
               + address.getHostString()
-              + " is not loopback, so --api-token is required");
+              + " is not loopback, so --api-token is required, or --tokens-file");
     }
     if ((apiToken != null && apiToken.isBlank()) || (adminToken != null && adminToken.isBlank())) {
       throw new IllegalArgumentException("--api-token and --admin-token must not be blank");

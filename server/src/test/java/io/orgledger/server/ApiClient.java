@@ -118,10 +118,14 @@ record ApiClient(HttpClient http, String baseUrl) {
   }
 
   Answer sendRequest(String method, String path, String body, String... headers) {
+    return sendBytes(method, path, body.replace('\'', '"').getBytes(UTF_8), headers);
+  }
+
+  Answer sendBytes(String method, String path, byte[] body, String... headers) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(baseUrl + path))
             .timeout(TIMEOUT)
-            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     HttpRequest request = (headers.length == 0 ? builder : builder.headers(headers)).build();
     HttpResponse<String> response =
         http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();

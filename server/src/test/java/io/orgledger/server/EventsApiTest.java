@@ -148,7 +148,7 @@ class EventsApiTest {
       quoteCharacter = '`',
       value = {
         "``                       | must be one object",
-        "[]                       | must be one object",
+        "7                        | must be one object",
         "{'events':[]}            | 1 to 1000 events",
         "{'events':[{}]} {}       | another value follows",
         "{'events':[{'id':'a'     | not valid JSON at line 1",

@@ -70,6 +70,8 @@ class OperationsApiTest {
             ErrorCodes.STORE_READ_FAILED));
     // An unavailable event has the code of its cause.
     expectedCodes.remove(ErrorCodes.UNAVAILABLE);
+    // Only the HTTP server checks the prefix of a token.
+    expectedCodes.add("forbidden");
 
     String description =
         api.getJson("/openapi.json")

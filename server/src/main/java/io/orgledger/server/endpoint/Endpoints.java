@@ -33,7 +33,7 @@ public final class Endpoints {
     router.addRoute(
         "GET",
         "/metrics",
-        Access.METRICS_TOKEN,
+        Access.METRICS,
         new MetricsPage(replica, router, memory, events.getResultCounts())::sendMetrics);
     return router;
   }

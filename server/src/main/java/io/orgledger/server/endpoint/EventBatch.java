@@ -12,8 +12,10 @@ import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.server.endpoint.DotSegments.Lookup;
 import io.orgledger.server.http.Exchange;
+import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.EventBatchParser;
 import io.orgledger.server.json.EventBatchParser.InvalidEvent;
+import io.orgledger.server.json.EventBatchParser.ParsedBatch;
 import io.orgledger.server.json.EventBatchParser.ParsedEvent;
 import io.orgledger.server.json.EventBatchParser.ValidEvent;
 import io.orgledger.server.json.UsageJson;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,10 @@ final class EventBatch implements WriteListener<Empty> {
   private final WriteResult<?>[] results;
   // Invalid events have no write, so the two lists have different indexes.
   private final int[] eventIndexByWrite;
+
+  /** Without an envelope, the HTTP status sums up the results. */
+  private final boolean hasEnvelope;
+
   private final boolean streaming;
   private final int[] unsentIndexes;
 
@@ -62,11 +69,20 @@ final class EventBatch implements WriteListener<Empty> {
   private int pendingCount;
 
   static void submitEvents(Exchange exchange, Replica replica, EventMetrics metrics) {
-    List<ParsedEvent> events = EventBatchParser.parseBatch(exchange.takeBody());
+    ParsedBatch batch =
+        exchange.getHeader("ce-specversion") == null || isStructuredCloudEvent(exchange)
+            ? EventBatchParser.parseBatch(exchange.takeBody())
+            : EventBatchParser.parseBinaryCloudEvent(
+                exchange.takeBody(), name -> exchange.getDecodedHeader("ce-" + name));
+    List<ParsedEvent> events = batch.events();
+    if (events.isEmpty()) {
+      exchange.renderJson(200, json -> json.beginArray("results").endArray());
+      return;
+    }
     exchange.reserveBytes(estimateBytes(events));
     Map<String, CompletableFuture<Lookup>> dotOrgs = lookUpDotOrgs(exchange, replica, events);
     Runnable submission =
-        () -> new EventBatch(exchange, events, metrics).submitWrites(events, dotOrgs, replica);
+        () -> new EventBatch(exchange, batch, metrics).submitWrites(events, dotOrgs, replica);
     if (dotOrgs.isEmpty()) {
       exchange.continueOnEventLoop(submission);
     } else {
@@ -74,6 +90,12 @@ final class EventBatch implements WriteListener<Empty> {
           CompletableFuture.allOf(dotOrgs.values().toArray(CompletableFuture<?>[]::new)),
           unused -> exchange.continueOnEventLoop(submission));
     }
+  }
+
+  /** The structured mode may repeat attributes as headers. */
+  private static boolean isStructuredCloudEvent(Exchange exchange) {
+    String type = exchange.getHeader("content-type");
+    return type != null && type.toLowerCase(Locale.ROOT).startsWith("application/cloudevents");
   }
 
   /** Returns the memory of the results and the answer, which repeats each id and organization. */
@@ -111,7 +133,9 @@ final class EventBatch implements WriteListener<Empty> {
     return lookups;
   }
 
-  private EventBatch(Exchange exchange, List<ParsedEvent> events, EventMetrics metrics) {
+  private EventBatch(Exchange exchange, ParsedBatch batch, EventMetrics metrics) {
+    List<ParsedEvent> events = batch.events();
+    hasEnvelope = batch.hasEnvelope();
     this.metrics = metrics;
     this.exchange = exchange;
     identities = new JsonWriter(events.size() * TYPICAL_IDENTITY_BYTES);
@@ -125,7 +149,7 @@ final class EventBatch implements WriteListener<Empty> {
     metrics.addPendingEvents(events.size());
     pendingCount = events.size();
     pacedOrg = findOnlyOrg(events);
-    streaming = exchange.prefersToJson(NDJSON);
+    streaming = hasEnvelope && exchange.prefersToJson(NDJSON);
     unsentIndexes = new int[streaming ? events.size() : 0];
   }
 
@@ -141,6 +165,11 @@ final class EventBatch implements WriteListener<Empty> {
             WriteResult.Status.REJECTED,
             ErrorCodes.INVALID,
             ((InvalidEvent) event).reason());
+        continue;
+      }
+      String refusal = exchange.findOrgRefusal(valid.org());
+      if (refusal != null) {
+        refuseEvent(index, WriteResult.Status.REJECTED, "forbidden", refusal);
         continue;
       }
       CompletableFuture<Lookup> dotOrg = dotOrgs.isEmpty() ? null : dotOrgs.get(valid.org());
@@ -188,13 +217,21 @@ final class EventBatch implements WriteListener<Empty> {
       return;
     }
     if (pendingCount == 0) {
-      JsonWriter json = new JsonWriter((results.length + 1) * TYPICAL_RESULT_BYTES);
-      json.beginObject().beginArray("results");
+      Problem problem = hasEnvelope ? null : BatchProblems.findProblem(results);
+      JsonWriter json =
+          problem == null
+              ? new JsonWriter((results.length + 1) * TYPICAL_RESULT_BYTES).beginObject()
+              : Exchange.beginProblem(problem);
+      json.beginArray("results");
       for (int position = 0; position < results.length; position++) {
         putResult(json.beginObject(), position);
         json.endObject();
       }
-      exchange.sendJson(200, json.endArray().endObject());
+      if (problem == null) {
+        exchange.sendJson(200, json.endArray().endObject());
+      } else {
+        exchange.sendProblem(problem.getStatus(), json.endArray());
+      }
     }
   }
 

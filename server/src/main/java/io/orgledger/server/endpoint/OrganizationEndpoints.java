@@ -23,7 +23,7 @@ record OrganizationEndpoints(OwnerCalls owner) {
                 Organizations.IS_PAUSED,
                 Empty.INSTANCE,
                 OrganizationEndpoints::putPaused));
-    router.addRoute("DELETE", ORG, Access.ADMIN_TOKEN, this::eraseOrganization);
+    router.addRoute("DELETE", ORG, Access.ADMIN, this::eraseOrganization);
     router.addRoute(
         "GET",
         ORG + "/erasure",

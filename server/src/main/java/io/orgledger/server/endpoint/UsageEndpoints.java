@@ -4,6 +4,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.usage.Usage;
+import io.orgledger.server.http.Access;
 import io.orgledger.server.http.HttpRouter;
 import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.UsageJson;
@@ -23,6 +24,7 @@ final class UsageEndpoints {
         .addRoute(
             "POST",
             "/v1/events",
+            Access.INGEST,
             exchange -> {
               // Before parsing, since a refusal by the key's owner costs half as much as a write.
               if (isOverloaded.getAsBoolean()) {
@@ -32,6 +34,7 @@ final class UsageEndpoints {
               EventBatch.submitEvents(exchange, replica, metrics);
             })
         .allowBody()
+        .markOrgsInBody()
         .markAsBatch();
     router.addRoute(
         "GET",

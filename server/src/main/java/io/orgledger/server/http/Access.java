@@ -1,9 +1,11 @@
 package io.orgledger.server.http;
 
-/** The credential that a route needs. */
+/** The scope that a route needs. {@link Grant} says which scopes include others. */
 public enum Access {
   PUBLIC,
-  METRICS_TOKEN,
-  API_TOKEN,
-  ADMIN_TOKEN
+  METRICS,
+  INGEST,
+  READ,
+  WRITE,
+  ADMIN
 }

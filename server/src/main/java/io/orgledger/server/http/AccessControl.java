@@ -1,82 +1,127 @@
 package io.orgledger.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.orgledger.internal.loop.WarningLog;
-import java.security.MessageDigest;
+import io.orgledger.ledger.value.InvalidInputException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Checks bearer tokens. The admin token also grants everything that the API token does. */
+/** Checks bearer tokens, from the flags and from a file that may change. Thread-safe. */
 public final class AccessControl {
   private static final String BEARER_PREFIX = "Bearer ";
 
-  private final byte @Nullable [] apiToken;
-  private final byte @Nullable [] adminToken;
-  private final byte @Nullable [] metricsToken;
+  private final TokenTable flagTokens = new TokenTable();
+  private final @Nullable TokenFile tokenFile;
+  private final boolean isTokenRequired;
+  private final boolean isAdminPossible;
   private final WarningLog warningLog = new WarningLog(AccessControl.class);
+  private volatile TokenTable tokens;
 
+  /** Throws {@link IllegalArgumentException} if {@code tokensPath} is unreadable or invalid. */
   public AccessControl(
-      @Nullable String apiToken, @Nullable String adminToken, @Nullable String metricsToken) {
-    this.metricsToken = metricsToken == null ? null : metricsToken.getBytes(UTF_8);
-    this.apiToken = apiToken == null ? null : apiToken.getBytes(UTF_8);
-    this.adminToken = adminToken == null ? null : adminToken.getBytes(UTF_8);
+      @Nullable String apiToken,
+      @Nullable String adminToken,
+      @Nullable String metricsToken,
+      @Nullable Path tokensPath) {
+    addFlagToken(apiToken, Grant.API);
+    addFlagToken(adminToken, Grant.ADMIN);
+    addFlagToken(metricsToken, Grant.METRICS);
+    isTokenRequired = apiToken != null || tokensPath != null;
+    isAdminPossible = adminToken != null || tokensPath != null;
+    tokenFile = tokensPath == null ? null : new TokenFile(tokensPath);
+    tokens =
+        tokenFile == null
+            ? flagTokens
+            : Objects.requireNonNull(tokenFile.readIfChanged(flagTokens));
   }
 
-  /** Throws a {@link Problem} unless {@code request} has the credential for {@code access}. */
-  void checkAccess(HttpRequest request, Access access) {
-    if (access == Access.API_TOKEN
-        || (access == Access.METRICS_TOKEN && !hasToken(request, metricsToken))) {
-      checkApiAccess(request);
-    } else if (access == Access.ADMIN_TOKEN) {
-      checkAdminAccess(request);
+  private void addFlagToken(@Nullable String token, Grant grant) {
+    if (token != null) {
+      flagTokens.addToken(token, grant);
     }
   }
 
-  /** Returns whether {@code request} has a valid token, or needs none. */
-  boolean isAuthenticated(HttpRequest request) {
-    return hasApiAccess(request) || hasToken(request, metricsToken);
+  /** Reads the file again, and blocks meanwhile. An invalid file changes nothing. */
+  public synchronized void reloadTokens() {
+    try {
+      TokenTable changed = tokenFile == null ? null : tokenFile.readIfChanged(flagTokens);
+      if (changed != null) {
+        tokens = changed;
+      }
+    } catch (IllegalArgumentException e) {
+      warningLog.logWarning("{}; the previous tokens stay valid", String.valueOf(e.getMessage()));
+    }
   }
 
-  private boolean hasApiAccess(HttpRequest request) {
-    return apiToken == null || hasToken(request, apiToken) || hasToken(request, adminToken);
-  }
-
-  private void checkApiAccess(HttpRequest request) {
-    if (apiToken == null) {
+  /**
+   * Returns the prefix of the organizations that {@code request} may use, or throws a {@link
+   * Problem}.
+   *
+   * @param org the organization in the request's path, if it has one
+   */
+  String authorizeRequest(HttpRequest request, Route route, @Nullable String org) {
+    if (route.access == Access.PUBLIC) {
+      return "";
+    }
+    Grant grant = findGrant(request);
+    if (!isTokenRequired && !Grant.ADMIN.equals(grant)) {
       // Any web page can make a browser post to loopback. Browsers mark such requests with Origin.
       if (!request.method().equals(HttpMethod.GET)
           && request.headers().contains(HttpHeaderNames.ORIGIN)) {
         throw new Problem(403, "forbidden", "a write with an Origin header requires --api-token");
       }
-    } else if (!hasApiAccess(request)) {
+      grant = Grant.API;
+    }
+    // For other routes, the metrics token counts as no token.
+    if (grant == null || (grant.equals(Grant.METRICS) && route.access != Access.METRICS)) {
       warningLog.logWarning("refused an HTTP request with a wrong or missing API token");
       throw new Problem(401, "unauthorized", "send the API token as 'Authorization: Bearer TOKEN'");
     }
-  }
-
-  private void checkAdminAccess(HttpRequest request) {
-    if (!hasToken(request, adminToken)) {
-      checkApiAccess(request);
-      warningLog.logWarning("refused an HTTP request that needs the admin token");
-      throw new Problem(
-          403,
-          "forbidden",
-          adminToken == null
-              ? "this operation is disabled because the replica has no --admin-token"
-              : "send the admin token as 'Authorization: Bearer TOKEN'");
+    if (!grant.includesScope(route.access)) {
+      throw newScopeRefusal(route.access);
     }
+    String prefix = grant.orgPrefix();
+    if (org == null ? !prefix.isEmpty() && !route.hasOrgsInBody() : !org.startsWith(prefix)) {
+      warningLog.logWarning("refused an HTTP request outside the org_prefix of its token");
+      throw new Problem(403, "forbidden", describePrefix(prefix));
+    }
+    return prefix;
   }
 
-  private static boolean hasToken(HttpRequest request, byte @Nullable [] expected) {
+  static String describePrefix(String prefix) {
+    return "the token permits only the organizations that start with "
+        + InvalidInputException.quoteText(prefix);
+  }
+
+  /** Returns whether {@code request} has a valid token, or needs none. */
+  boolean isAuthenticated(HttpRequest request) {
+    return !isTokenRequired || findGrant(request) != null;
+  }
+
+  private Problem newScopeRefusal(Access access) {
+    String scope = access.name().toLowerCase(Locale.ROOT);
+    warningLog.logWarning("refused an HTTP request whose token lacks the scope {}", scope);
+    String detail;
+    if (access != Access.ADMIN) {
+      detail = "the token lacks the scope " + scope;
+    } else if (isAdminPossible) {
+      detail = "send the admin token as 'Authorization: Bearer TOKEN'";
+    } else {
+      detail = "this operation is disabled because the replica has no --admin-token";
+    }
+    return new Problem(403, "forbidden", detail);
+  }
+
+  private @Nullable Grant findGrant(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-    return expected != null
-        && header != null
-        && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        && MessageDigest.isEqual(
-            header.substring(BEARER_PREFIX.length()).strip().getBytes(ISO_8859_1), expected);
+    return header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? tokens.findGrant(header.substring(BEARER_PREFIX.length()).strip().getBytes(ISO_8859_1))
+        : null;
   }
 }

@@ -63,6 +63,7 @@ public final class Exchange {
   private final long startNanos = System.nanoTime();
   private Map<String, String> pathParameters = Map.of();
   private Map<String, String> queryParameters = Map.of();
+  private String orgPrefix = "";
   private Duration timeout = DEFAULT_TIMEOUT;
   private @Nullable Route route;
   private @Nullable Consumer<Exchange> handler;
@@ -87,6 +88,11 @@ public final class Exchange {
 
   public String getPathParameter(String name) {
     return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  /** Returns why the token does not permit {@code org}, which is from the body, or null. */
+  public @Nullable String findOrgRefusal(String org) {
+    return org.startsWith(orgPrefix) ? null : AccessControl.describePrefix(orgPrefix);
   }
 
   public @Nullable String getQueryParameter(String name) {
@@ -146,6 +152,12 @@ public final class Exchange {
 
   public @Nullable String getHeader(CharSequence name) {
     return request.headers().get(name);
+  }
+
+  /** Returns the header {@code name}, whose value is percent-encoded UTF-8. */
+  public @Nullable String getDecodedHeader(String name) {
+    String value = getHeader(name);
+    return value == null ? null : PercentEncoding.decodePathSegment(name, value);
   }
 
   /**
@@ -308,6 +320,14 @@ public final class Exchange {
     this.pathParameters = pathParameters;
   }
 
+  @Nullable String findPathOrg() {
+    return pathParameters.get("org");
+  }
+
+  void setOrgPrefix(String orgPrefix) {
+    this.orgPrefix = orgPrefix;
+  }
+
   RequestBody getBody() {
     return body;
   }
@@ -332,11 +352,8 @@ public final class Exchange {
       routeHandler.accept(this);
       return;
     }
-    String encoding = getHeader(HttpHeaderNames.CONTENT_ENCODING);
-    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
-      throw new Problem(415, "invalid", "Content-Encoding is not supported; send plain JSON");
-    }
-    body.beginBody(HttpUtil.getContentLength(request, 0L));
+    body.beginBody(
+        HttpUtil.getContentLength(request, 0L), getHeader(HttpHeaderNames.CONTENT_ENCODING));
     buffering = true;
   }
 

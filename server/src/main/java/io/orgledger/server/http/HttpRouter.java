@@ -33,7 +33,7 @@ public final class HttpRouter {
       new LabelCounts<>(List.of(200, 429, 500, 503, 504));
 
   public Route addRoute(String method, String template, Consumer<Exchange> handler) {
-    return addRoute(method, template, Access.API_TOKEN, handler);
+    return addRoute(method, template, method.equals("GET") ? Access.READ : Access.WRITE, handler);
   }
 
   /** Adds a route. Each {@code {name}} segment of {@code template} matches one identifier. */

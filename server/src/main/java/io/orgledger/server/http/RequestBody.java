@@ -1,9 +1,15 @@
 package io.orgledger.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.orgledger.server.http.HttpMemory.BufferReservation;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the body of one request, and reserves its memory as the bytes arrive. Declaring a large
@@ -23,6 +29,7 @@ final class RequestBody {
   private byte[] segment = NO_BYTES;
   private int segmentLength;
   private int length;
+  private boolean compressed;
 
   /** {@code headBytes} is the memory of the request without its body. */
   RequestBody(BufferReservation reservation, int headBytes) {
@@ -31,7 +38,11 @@ final class RequestBody {
   }
 
   /** Reserves the memory of the request's head, or throws a {@link Problem}. */
-  void beginBody(long declaredLength) {
+  void beginBody(long declaredLength, @Nullable String encoding) {
+    compressed = "gzip".equalsIgnoreCase(encoding) || "x-gzip".equalsIgnoreCase(encoding);
+    if (encoding != null && !compressed && !encoding.equalsIgnoreCase("identity")) {
+      throw new Problem(415, "invalid", "Content-Encoding must be gzip or identity");
+    }
     checkLength(declaredLength);
     reservation.setExpectedBytes(declaredLength);
     // A body that arrives with its head then needs no second update of the shared counters.
@@ -63,6 +74,28 @@ final class RequestBody {
       chunk.readBytes(segment, segmentLength, byteCount);
       segmentLength += byteCount;
       length += byteCount;
+    }
+  }
+
+  boolean isCompressed() {
+    return compressed;
+  }
+
+  /**
+   * Replaces the complete gzip content by its plain form, under the same size limit and memory
+   * reservation as an upload, or throws a {@link Problem}.
+   */
+  void decompressContent() {
+    compressed = false;
+    var source = new ByteArrayInputStream(getBytes());
+    clearContent();
+    byte[] chunk = new byte[8192];
+    try (InputStream input = new GZIPInputStream(source, chunk.length)) {
+      for (int count; (count = input.readNBytes(chunk, 0, chunk.length)) > 0; ) {
+        appendChunk(Unpooled.wrappedBuffer(chunk, 0, count));
+      }
+    } catch (IOException e) {
+      throw new Problem(400, "invalid", "the body is not complete and valid gzip: " + e);
     }
   }
 

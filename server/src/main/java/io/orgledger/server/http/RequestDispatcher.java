@@ -48,7 +48,8 @@ public final class RequestDispatcher {
     try {
       HttpRouter.Binding binding =
           router.findRoute(exchange, request.method().name(), HttpUtils.parsePath(request.uri()));
-      accessControl.checkAccess(request, binding.route().access);
+      exchange.setOrgPrefix(
+          accessControl.authorizeRequest(request, binding.route(), exchange.findPathOrg()));
       exchange.acceptRoute(binding.route(), binding.handler(), HttpUtils.parseQuery(request.uri()));
     } catch (RuntimeException e) {
       exchange.sendError(e);
@@ -65,17 +66,32 @@ public final class RequestDispatcher {
     if (!replicaStart.isDone()) {
       Object unused =
           replicaStart.thenRunAsync(() -> runHandler(exchange), exchange.getEventLoop());
+    } else if (exchange.getBody().isCompressed()) {
+      runOnWorker(
+          exchange,
+          () -> {
+            try {
+              exchange.getBody().decompressContent();
+              exchange.continueOnEventLoop(() -> runHandler(exchange));
+            } catch (RuntimeException e) {
+              exchange.sendError(e);
+            }
+          });
     } else if (bodyBytes <= HttpMemory.MAX_SMALL_BYTES) {
       if (!exchange.getRoute().isProbe()) {
         workers.recordSmallRequest();
       }
       exchange.runHandler();
     } else {
-      workers.runHandler(
-          bodyBytes,
-          exchange.getRoute().isBatch(),
-          exchange::runHandler,
-          () -> exchange.sendError(HttpMemory.newRefusal()));
+      runOnWorker(exchange, exchange::runHandler);
     }
+  }
+
+  private void runOnWorker(Exchange exchange, Runnable task) {
+    workers.runHandler(
+        exchange.getBody().getLength(),
+        exchange.getRoute().isBatch(),
+        task,
+        () -> exchange.sendError(HttpMemory.newRefusal()));
   }
 }

@@ -21,6 +21,7 @@ public final class Route {
   private boolean bodyAllowed;
   private boolean isProbe;
   private boolean isBatch;
+  private boolean orgsInBody;
 
   Route(Access access) {
     this.access = access;
@@ -47,6 +48,19 @@ public final class Route {
   public Route markAsBatch() {
     isBatch = true;
     return this;
+  }
+
+  /**
+   * Admits tokens with an organization prefix although the path names no organization. The handler
+   * must call {@link Exchange#findOrgRefusal} for each one.
+   */
+  public Route markOrgsInBody() {
+    orgsInBody = true;
+    return this;
+  }
+
+  boolean hasOrgsInBody() {
+    return orgsInBody;
   }
 
   boolean isBatch() {

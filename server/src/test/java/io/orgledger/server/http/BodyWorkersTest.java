@@ -55,7 +55,7 @@ class BodyWorkersTest {
   void parsesBodyWhileOtherUploadsAreUnfinished() {
     for (int index = 0; index < 7; index++) {
       var upload = new RequestBody(memory.createBufferReservation(), /* headBytes= */ 1000);
-      upload.beginBody(8_000_000);
+      upload.beginBody(8_000_000, null);
       upload.appendChunk(Unpooled.wrappedBuffer(new byte[7_000_000]));
     }
 
@@ -77,7 +77,7 @@ class BodyWorkersTest {
   private boolean tryBufferBody() {
     var body = new RequestBody(memory.createBufferReservation(), /* headBytes= */ 1000);
     try {
-      body.beginBody(BODY_BYTES);
+      body.beginBody(BODY_BYTES, null);
       body.appendChunk(Unpooled.wrappedBuffer(new byte[BODY_BYTES]));
       body.finishUpload();
       return true;

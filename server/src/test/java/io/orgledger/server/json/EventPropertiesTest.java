@@ -24,7 +24,7 @@ class EventPropertiesTest {
         "{\"events\": [{\"id\": \"e1\", \"org\": \"acme\", \"properties\": %s, \"meter\": \"calls\", \"quantity\": 1, \"timestamp\": \"2027-01-07T10:00:00Z\"}]}"
             .formatted(properties);
     return ((EventBatchParser.ValidEvent)
-            EventBatchParser.parseBatch(body.getBytes(charset)).get(0))
+            EventBatchParser.parseBatch(body.getBytes(charset)).events().get(0))
         .event();
   }
 
