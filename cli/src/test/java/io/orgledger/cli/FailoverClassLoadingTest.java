@@ -25,6 +25,12 @@ final class FailoverClassLoadingTest {
   /** Branches that depend on timing link a few lambdas. Without the warm-up, over 250 load. */
   private static final int MAX_CLASS_COUNT = 60;
 
+  private static final List<String> FAILOVER_CLASSES =
+      List.of(
+          "io.orgledger.internal.membership.RootFence",
+          "io.orgledger.internal.stream.SlotScan",
+          "io.orgledger.internal.log.RangeReads$Range");
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -38,11 +44,18 @@ final class FailoverClassLoadingTest {
             "bench --replicas 3 --keys 300 --key-size-scale 0 --rate 300 --distribution uniform"
                 + " --warm-up 6 --scenario kill --fault-after 2 --duration 4"
                 + (" --fault-target " + faultTarget + " --result-file " + resultFile)
+                + (" --data-dir " + directory.resolve("data"))
                 + (" --replica-java-option=-Xlog:class+load:file="
                     + logDirectory
                     + "/%p:timemillis"));
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
+    for (int index = 0; index < 3; index++) {
+      assertThat(directory.resolve("data/logs/replica-" + index + ".log"))
+          .content()
+          .contains("the warm-up has ended")
+          .doesNotContain("the warm-up failed");
+    }
     long killMillis =
         new ObjectMapper()
                 .readTree(resultFile.toFile())
@@ -56,10 +69,8 @@ final class FailoverClassLoadingTest {
           .allSatisfy(
               log -> {
                 assertThat(listLoadedClasses(log, 0, killMillis))
-                    .contains(
-                        "io.orgledger.internal.membership.RootFence",
-                        "io.orgledger.internal.stream.SlotScan",
-                        "io.orgledger.internal.log.RangeReads$Range");
+                    .filteredOn(FAILOVER_CLASSES::contains)
+                    .containsAll(FAILOVER_CLASSES);
                 assertThat(listLoadedClasses(log, killMillis, killMillis + 1000))
                     .hasSizeLessThanOrEqualTo(MAX_CLASS_COUNT)
                     .noneMatch(name -> name.startsWith("com.google.protobuf.Descriptor"));

@@ -1,8 +1,10 @@
 package io.orgledger.cli.tools;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.orgledger.cli.Flags;
+import io.orgledger.cli.warmup.WarmUp;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.bench.FaultTarget;
@@ -21,6 +23,7 @@ import io.orgledger.testkit.bench.TotalsVerifier.Verification;
 import io.orgledger.testkit.cluster.CpuAffinity;
 import io.orgledger.testkit.cluster.LocalCluster.Routing;
 import io.orgledger.testkit.cluster.ProxyNetwork;
+import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.AttemptListener;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadGenerator;
@@ -297,6 +300,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (replicaUrls.isEmpty()) {
       printProgress("Starting " + cluster.replicaCount + " replicas");
       cluster.startReplicas(deployment, routing);
+      // The first replicas of a fleet are ready before their warm-up has ended.
+      for (ServerProcess replica : requireNonNull(deployment.getLocalCluster()).getReplicas()) {
+        replica.waitForLog("the end of its warm-up", log -> !WarmUp.isRunning(log));
+      }
     } else {
       deployment.setGivenReplicas(replicaUrls, generator.apiToken);
       // Fails now, and with the cause, if the URL or the token is wrong.

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,15 +32,24 @@ public final class WarmUp implements AutoCloseable {
   static final String HOST = "127.0.0.1";
 
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final String START_MESSAGE =
+      "warming up: the replicas named warm-up-N are temporary, on a store in memory";
+  private static final String END_MESSAGE = "the warm-up has ended";
+
+  /** Ends a step that is stuck. A step that is slow because the CPU is contended must finish. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int MAX_FAILOVER_COUNT = 3;
+  private static final String FENCE_COUNTER = "stream_tombstone_fences_total";
 
   /** Enough for a fence to read several segments. */
   private static final int MIN_SEGMENT_COUNT = 8;
 
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private int replicaCount;
 
-  /** The first replica after the handoff, and the load, which enters at the drained replica. */
-  record Fleet(StoreLocation store, Replica holder, LoopbackLoad load) {}
+  /** The replicas after the handoff. The load enters at the drained one. */
+  record Fleet(StoreLocation store, Replica holder, Replica drained, LoopbackLoad load) {}
 
   /** The amount of work. */
   public enum Size {
@@ -48,7 +57,7 @@ public final class WarmUp implements AutoCloseable {
     SHORT(12, 56, 6, Duration.ofSeconds(2)),
 
     /** Also passes the JVM's default thresholds, and opens more connections. */
-    LONG(300, 1200, 32, TIMEOUT);
+    LONG(300, 1200, 32, Duration.ofSeconds(10));
 
     final int keyCount;
     final int requestCount;
@@ -75,7 +84,7 @@ public final class WarmUp implements AutoCloseable {
    * logged, since a cold replica is slower but correct.
    */
   public static void run(Size size, Runnable onEnded) {
-    LOG.info("warming up: the replicas warm-up-1 to warm-up-3 are temporary, on a store in memory");
+    LOG.info(START_MESSAGE);
     WarmUp warmUp = new WarmUp();
     // The failover mostly waits for timers, and no key of the real replica needs it this early.
     var unusedEnd =
@@ -90,10 +99,15 @@ public final class WarmUp implements AutoCloseable {
                         String.valueOf(failure.getCause()));
                   }
                   warmUp.close();
-                  LOG.info("the warm-up has ended");
+                  LOG.info(END_MESSAGE);
                   onEnded.run();
                 },
                 WarmUp::startDaemon);
+  }
+
+  /** Returns whether a replica's {@code log} shows a warm-up that has not ended. */
+  public static boolean isRunning(String log) {
+    return log.lastIndexOf(START_MESSAGE) > log.lastIndexOf(END_MESSAGE);
   }
 
   private static void startDaemon(Runnable task) {
@@ -112,14 +126,14 @@ public final class WarmUp implements AutoCloseable {
     Vertx vertx = EventLoops.newVertx(1);
     closeActions.push(() -> EventLoops.waitFor(vertx.close()));
     StoreLocation store = LoopbackStore.start(vertx);
-    Replica successor = startReplica("warm-up-1", store);
-    Replica holder = startReplica("warm-up-2", store);
+    Replica successor = startReplica(store);
+    Replica holder = startReplica(store);
     var load = new LoopbackLoad(vertx, startServer(holder), size);
     EventLoops.waitFor(load.sendRequests(size.keyCount, deadlineNanos));
     Future<?> laterRequests = load.sendRequests(size.requestCount - size.keyCount, deadlineNanos);
     holder.handOffKeys(TIMEOUT);
     EventLoops.waitFor(laterRequests);
-    return new Fleet(store, successor, load);
+    return new Fleet(store, successor, holder, load);
   }
 
   /**
@@ -127,53 +141,82 @@ public final class WarmUp implements AutoCloseable {
    * successor. journal/decisions/membership/fast-failover.md has the gain.
    */
   Replica exerciseFailover(Fleet fleet, Size size) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     Replica holder = fleet.holder();
+    // A stall just before the kill detaches the log, and placement may leave the holder no key.
+    for (int count = 0; count < MAX_FAILOVER_COUNT; count++) {
+      Replica successor = replaceHolder(fleet, holder, size);
+      boolean hasFencedStream =
+          getMetric(successor, FENCE_COUNTER) + getMetric(fleet.drained(), FENCE_COUNTER) > 0;
+      if (hasFencedStream
+          && successor.getRecentHandoffs().join().stream()
+              .anyMatch(handoff -> handoff.cause().equals("sealed"))) {
+        LogImageWarmUp.indexLogs();
+        return successor;
+      }
+      holder = successor;
+    }
+    throw new IllegalStateException(
+        "none of " + MAX_FAILOVER_COUNT + " failovers fenced a stream and took over a key");
+  }
+
+  /** Starts a successor, kills {@code holder}, and returns once the successor holds all keys. */
+  private Replica replaceHolder(Fleet fleet, Replica holder, Size size) {
     LoopbackLoad load = fleet.load();
-    repeatUntilIncrease(holder, "log_spills_total", 1, load::sendLargeWrites, deadlineNanos);
-    Replica successor = startReplica("warm-up-3", fleet.store());
-    repeatUntilIncrease(
-        holder,
-        "stream_segments_total",
-        MIN_SEGMENT_COUNT,
-        () -> load.sendRequests(size.connectionCount, deadlineNanos),
-        deadlineNanos);
+    Supplier<Future<?>> smallWrites =
+        () -> load.sendRequests(size.connectionCount, computeDeadlineNanos());
+    repeatUntil("a spill", () -> getMetric(holder, "log_spills_total") > 0, load::sendLargeWrites);
+    Replica successor = startReplica(fleet.store());
+    long endSegmentCount = getMetric(holder, "stream_segments_total") + MIN_SEGMENT_COUNT;
+    repeatUntil(
+        "an attached log with a run",
+        () ->
+            getMetric(holder, "held_keys") == 0
+                || (getMetric(holder, "stream_segments_total") >= endSegmentCount
+                    && getMetric(holder, "log_runs") > 0),
+        smallWrites);
     // Closing may outlast the seal, and only requests that wait for the seal cause prefetches.
-    Future<?> lastRequests = load.sendRequests(4 * size.keyCount, deadlineNanos);
+    Future<?> lastRequests = load.sendRequests(4 * size.keyCount, computeDeadlineNanos());
     ((EmbeddedReplica) holder).abort();
     EventLoops.waitFor(lastRequests);
-    LogImageWarmUp.indexLogs();
+    repeatUntil(
+        "the takeover of all keys",
+        () -> getMetric(successor, "held_keys") == size.keyCount,
+        smallWrites);
     return successor;
   }
 
-  /** Repeats {@code requests} until the replica's {@code counter} has grown by {@code increase}. */
-  private static void repeatUntilIncrease(
-      Replica replica,
-      String counter,
-      int increase,
-      Supplier<Future<?>> requests,
-      long deadlineNanos) {
-    LongSupplier count = () -> replica.getMetrics().join().getOrDefault(counter, 0L);
-    long endCount = count.getAsLong() + increase;
-    while (count.getAsLong() < endCount) {
+  private static void repeatUntil(
+      String description, BooleanSupplier condition, Supplier<Future<?>> requests) {
+    long deadlineNanos = computeDeadlineNanos();
+    while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new IllegalStateException(
-            counter + " has not reached " + endCount + " in " + TIMEOUT);
+        throw new IllegalStateException("waited " + TIMEOUT.toSeconds() + " s for " + description);
       }
       EventLoops.waitFor(requests.get());
     }
   }
 
-  private Replica startReplica(String name, StoreLocation store) {
+  private static long computeDeadlineNanos() {
+    return System.nanoTime() + TIMEOUT.toNanos();
+  }
+
+  private static long getMetric(Replica replica, String name) {
+    return replica.getMetrics().join().getOrDefault(name, 0L);
+  }
+
+  private Replica startReplica(StoreLocation store) {
+    String name = "warm-up-" + ++replicaCount;
     Replica replica =
         Replica.newBuilder()
             .setName(name)
             .setStore(store)
             // Alone in its zone, a replica writes its own stream.
             .setZone(name)
+            .setWeightFixed(true)
             .setStartTimeout(TIMEOUT)
+            .setRequestTimeout(TIMEOUT)
             .setCommitInterval(Duration.ZERO)
-            .setSlowCommandThreshold(TIMEOUT)
+            .setSlowCommandThreshold(Duration.ofSeconds(10))
             .addApplication(Ledger.newApplication())
             .build();
     closeActions.push(replica::close);

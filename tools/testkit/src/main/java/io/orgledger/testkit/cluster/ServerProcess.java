@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** One run of a replica or emulator as a child process. It is killed when this JVM exits. */
 public final class ServerProcess {
@@ -129,6 +130,22 @@ public final class ServerProcess {
     }
   }
 
+  /** Waits until the text of the process's log satisfies {@code condition}. */
+  public void waitForLog(String description, Predicate<String> condition)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (!condition.test(readLog())) {
+      if (!process.isAlive() || System.nanoTime() - deadlineNanos > 0) {
+        throw createFailure("did not log " + description);
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private String readLog() throws IOException {
+    return new String(Files.readAllBytes(logFile), UTF_8);
+  }
+
   /** Sends SIGKILL, without waiting for the exit. */
   public void sendKill() {
     isKillRequested = true;
@@ -188,7 +205,7 @@ public final class ServerProcess {
 
   /** Returns a message with the process's name, {@code problem}, and the end of its log. */
   public String describeProblem(String problem) throws IOException {
-    String log = new String(Files.readAllBytes(logFile), UTF_8);
+    String log = readLog();
     String tail = log.substring(Math.max(0, log.length() - REPORTED_LOG_LENGTH)).strip();
     return name + " " + problem + ". End of " + logFile + ":\n" + tail;
   }
