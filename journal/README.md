@@ -35,6 +35,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [admission-control](decisions/http/admission-control.md) | Requests are admitted by queueing delay, not by counts | Current |
 | [bulk-pacing](decisions/http/bulk-pacing.md) | Pacing bursts of values and listings | Current |
 | [fleet-listings](decisions/http/fleet-listings.md) | Each key of a listing is read by its preferred owner | Current |
+| [scoped-tokens](decisions/http/scoped-tokens.md) | Tokens with scopes and a prefix, from a JSON file that is polled | Current |
+| [standard-senders](decisions/http/standard-senders.md) | Without the envelope, the HTTP status sums up the events | Current |
 | [http-layer](decisions/http/http-layer.md) | Vert.x core without its router | Current |
 | [http-memory](decisions/http/http-memory.md) | Bodies, responses and connections count against the memory budget | Current |
 

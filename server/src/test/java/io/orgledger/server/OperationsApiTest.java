@@ -3,6 +3,7 @@ package io.orgledger.server;
 import static io.orgledger.server.ApiClient.OPEN_API;
 import static io.orgledger.server.ApiClient.formatEvent;
 import static io.orgledger.server.ApiClient.toJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,11 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.HttpMemory;
+import io.orgledger.server.metrics.MetricsPage;
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -128,6 +133,25 @@ class OperationsApiTest {
         .filteredOn(org -> org.startsWith("list"))
         .containsExactlyInAnyOrderElementsOf(orgs);
     api.sendRequest("GET", "/v1/orgs?cursor=YWJj", "").expectProblem(400, "invalid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alerts.yaml", "dashboard.json"})
+  void deploymentFilesQueryOnlyKnownSeries(String fileName) throws IOException {
+    api.postEvents(formatEvent("e", "series", "m", 1, Instant.now()));
+    // Some series exist only with zonal buckets or after an event, but all have a description.
+    String knownNames = api.sendRequest("GET", "/metrics", "").response().body();
+    try (var help = MetricsPage.class.getResourceAsStream("help.properties")) {
+      knownNames += new String(help.readAllBytes(), UTF_8);
+    }
+
+    assertThat(knownNames)
+        .contains(
+            Pattern.compile("orgledger_(\\w+)")
+                .matcher(Files.readString(Path.of("../deploy", fileName)))
+                .results()
+                .map(match -> match.group(1))
+                .toList());
   }
 
   @Test

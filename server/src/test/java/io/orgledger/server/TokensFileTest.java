@@ -17,11 +17,13 @@ import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class TokensFileTest {
   private static final InMemoryCluster CLUSTER =
       InMemoryCluster.start(Ledger.newApplication(WebhookHandler.UNCONFIGURED), 1);
