@@ -10,7 +10,8 @@ export GENERATORS=${GENERATORS:-2} STORES=${STORES:-2} REPLICAS=${REPLICAS:-4} S
 export KEYS=${KEYS:-2000} KEY_SIZE_SCALE=${KEY_SIZE_SCALE:-0.05} RATE=${RATE:-400}
 export RESTARTS=${RESTARTS:-3} STEADY_SECONDS=${STEADY_SECONDS:-5}
 export HOST_FILE=$directory/hosts SECRET=rehearsal-secret
-machine_count=$((GENERATORS + STORES + REPLICAS + SPARES + ${SHARED_MACHINES:-0}))
+machine_count=$((GENERATORS + STORES + REPLICAS + SPARES + ${SHARED_MACHINES:-0} +
+  ${ZONAL_MACHINES:-0}))
 mkdir -p "$directory"
 seq -f 127.0.1.%g "$machine_count" >"$HOST_FILE"
 

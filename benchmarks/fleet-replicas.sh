@@ -2,6 +2,22 @@
 
 readonly START_TIMEOUT_SECONDS=60
 replica_names=() # Of the running replicas, by slot.
+replica_name_suffix=
+mapfile -t allowed_cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' |
+  awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
+
+check_core_count() {
+  ((${#allowed_cores[@]} >= cores_per_replica)) ||
+    fail "REPLICA_CORES=$cores_per_replica, but this machine has ${#allowed_cores[@]}"
+}
+
+# Prints the cores of the replica in slot $1, as a list for taskset.
+print_cores() {
+  local index
+  for ((index = $1 * cores_per_replica; index < ($1 + 1) * cores_per_replica; index++)); do
+    echo "${allowed_cores[(first_core + index) % ${#allowed_cores[@]}]}"
+  done | paste -sd,
+}
 
 # Gives the replicas a class data archive, which is valid only for the jars at one path.
 install_distribution() {
@@ -19,17 +35,17 @@ install_distribution() {
   fi
 }
 
-# Starts a replica called $1 on core $2 of this machine. Its access key id is its name, by which the
+# Starts a replica called $1 in slot $2 of this machine. Its access key id is its name, by which the
 # store's audit trail shows the moves of keys.
 launch_replica() {
-  local name=$1 slot=$2
+  local name=$1$replica_name_suffix slot=$2
   replica_names[slot]=$name
   [ ! -f "$run_directory/$name.log" ] ||
     mv "$run_directory/$name.log" "$run_directory/$name-$EPOCHSECONDS.log"
   write_log start "$name"
   AWS_ACCESS_KEY_ID=$name JAVA_OPTS="-Xms512m -Xmx512m \
     -Xlog:gc:file=$run_directory/gc-%p.log:utctime ${JAVA_OPTS:-}" \
-    start_process "$name" taskset -c $((first_core + slot)) "$launcher" replica \
+    start_process "$name" taskset -c "$(print_cores "$slot")" "$launcher" replica \
     "${store_flags[@]}" --name "$name" --listen "$listen_address:$((7100 + slot))" \
     --advertise "$host:$((7100 + slot))" --http "$listen_address:$((8080 + slot))" \
     "${replica_flags[@]}"
@@ -47,13 +63,13 @@ wait_until_ready() {
 
 start_replica() {
   launch_replica "$1" 0
-  wait_until_ready "$1"
+  wait_until_ready "${replica_names[0]}"
 }
 
 start_initial_replicas() {
   local slot name slots=(0)
   if ((MACHINE_INDEX >= first_shared_machine)); then
-    slots=(0 1 2 3)
+    slots=("${shared_slots[@]}")
   elif ((replica_index >= replica_count)); then
     slots=()
   fi
@@ -134,10 +150,11 @@ inject_faults() {
 }
 
 run_schedule() {
-  case $scenario in
-    steady) ;;
-    rolling-restart) restart_replicas ;;
-    rolling-replace) replace_replicas ;;
+  case $role/$scenario in
+    */zonal-outage | */zonal-slow | */zone-loss) inject_zonal_fault ;;
+    */steady | zonal-store/*) ;;
+    */rolling-restart) restart_replicas ;;
+    */rolling-replace) replace_replicas ;;
     *) inject_faults ;;
   esac
 }

@@ -3,11 +3,12 @@
 # time and by any means; they wait for each other. Machine 0 prints the report.
 #
 #   fleet.sh preload              stores the keys, once; every run starts from a copy of them
-#   fleet.sh run SEED SCENARIO    steady, rolling-restart, rolling-replace, or a file of faults
+#   fleet.sh run SEED SCENARIO    steady, rolling-restart, rolling-replace, or a file of faults;
+#                                 with ZONAL=1 also zonal-outage, zonal-slow or zone-loss
 #
 # HOST_FILE has one host name per line, and MACHINE_INDEX counts its lines from 0. Generators come
-# first, then emulators, one-core replica machines, one-core spares, and last four-core machines
-# with four replicas each. benchmarks/README.md has all variables.
+# first, then emulators, machines with one replica, spares, four-core machines that replicas share,
+# and last the machines of the zonal buckets. benchmarks/README.md has all variables.
 set -euo pipefail
 export LC_ALL=C.UTF-8
 
@@ -22,12 +23,17 @@ recorder_count=${RECORDERS:-0} # The last generators, which record histories for
 store_count=${STORES:-$(((replica_count + 7) / 8))}
 spare_count=${SPARES:-5}
 shared_machine_count=${SHARED_MACHINES:-0}
+zonal_machine_count=${ZONAL_MACHINES:-0}
+is_zonal=${ZONAL:-0}
+cores_per_replica=${REPLICA_CORES:-$((is_zonal ? 2 : 1))}
 timeout_seconds=${TIMEOUT:-900}
 restart_count=${RESTARTS:-36}
 # The default stays below the rate of a cold start; see check_restart_interval.
 restart_interval=${RESTART_INTERVAL:-$((replica_count > 64 && replica_count < 100 ? 10 : 6))}
 steady_seconds=${STEADY_SECONDS:-25}
-readonly WARM_UP_SECONDS=15 LAST_JOIN_SECONDS=55
+# The optimizing compiler's work in the first half minute is visible at the zonal tier's latency.
+warm_up_seconds=${WARM_UP_SECONDS:-$((is_zonal ? 50 : 15))}
+readonly LAST_JOIN_SECONDS=55
 read -ra history_flags <<<"${HISTORY_FLAGS:-}"
 read -ra load_flags <<<"${LOAD_FLAGS:---interface client --distribution uniform}"
 read -ra replica_flags <<<"${REPLICA_FLAGS:-}"
@@ -37,26 +43,33 @@ export AWS_REGION=us-east-1 AWS_EC2_METADATA_DISABLED=true ORGLEDGER_API_TOKEN=$
 
 first_replica_machine=$((generator_count + store_count))
 first_shared_machine=$((first_replica_machine + replica_count + spare_count))
-machine_count=$((first_shared_machine + shared_machine_count))
+first_zonal_machine=$((first_shared_machine + shared_machine_count))
+machine_count=$((first_zonal_machine + zonal_machine_count))
+mapfile -t shared_slots < <(seq 0 $((4 / cores_per_replica - 1)))
 replica_index=$((MACHINE_INDEX - first_replica_machine))
 if ((MACHINE_INDEX < generator_count)); then
   role=generator
 elif ((replica_index < 0)); then
   role=store
-else
+elif ((MACHINE_INDEX < first_zonal_machine)); then
   role=replica
+elif ((is_zonal)); then
+  role=zonal-store
+else
+  role=unused
 fi
 
 listen_address=0.0.0.0 first_core=0
 if [[ $host == 127.* ]]; then
   # A rehearsal, in which the machines are addresses of one.
-  listen_address=$host first_core=$((MACHINE_INDEX % $(nproc)))
+  listen_address=$host first_core=$((MACHINE_INDEX * cores_per_replica))
   replica_flags+=(--single-host)
 fi
 
 source "$script_directory/fleet-processes.sh"
 source "$script_directory/fleet-coordination.sh"
 source "$script_directory/fleet-replicas.sh"
+source "$script_directory/fleet-zonal.sh"
 
 # Prints the URLs of port $3 on $2 machines from index $1.
 print_urls() {
@@ -67,7 +80,7 @@ print_urls() {
 print_replica_urls() {
   local slot
   print_urls "$first_replica_machine" $((replica_count + used_spare_count)) 8080
-  for slot in 0 1 2 3; do
+  for slot in "${shared_slots[@]}"; do
     print_urls "$first_shared_machine" "$shared_machine_count" $((8080 + slot))
   done
 }
@@ -76,11 +89,11 @@ store_flags=(--store s3://ledger --endpoint
   "$(print_urls "$generator_count" "$store_count" 9000 | paste -sd,)")
 key_flags=(--keys "${KEYS:-$((replica_count * 5000))}" --key-size-scale "${KEY_SIZE_SCALE:-1}")
 
-# Starts this machine's emulator on the data directory $1, with the further flags $2...
+# Starts this machine's emulator of the bucket $1 on the data directory $2, with the flags $3...
 start_store() {
   # A read from the disk blocks its HTTP thread, and by default three cores have only one.
   JAVA_OPTS=-Xmx3g start_process store "$launcher" store --listen "$listen_address:9000" \
-    --threads 4 --bucket ledger --data-dir "$@"
+    --threads 4 --bucket "$1" --data-dir "${@:2}"
   wait_for_line store '^Serving '
 }
 
@@ -89,7 +102,7 @@ preload_keys() {
   # Every machine but the emulators takes a partition, since request ids cost much CPU time.
   local index=$((MACHINE_INDEX < generator_count ? MACHINE_INDEX : MACHINE_INDEX - store_count))
   rm -rf "$WORK_DIRECTORY"/{preloading,preloaded,store}
-  [ "$role" != store ] || start_store "$WORK_DIRECTORY/preloading"
+  [ "$role" != store ] || start_store ledger "$WORK_DIRECTORY/preloading"
   wait_for_machines stores-started
   if [ "$role" != store ]; then
     JAVA_OPTS=-XX:TieredStopAtLevel=4 start_process preload "$launcher" bench preload \
@@ -112,7 +125,7 @@ is_recorder() {
 # Starts this machine's generator, and returns when it has written to each of its keys.
 start_load() {
   local command=(bench --no-preload --latency s3-standard "${history_flags[@]}"
-    --duration "${duration_seconds}s" --warm-up "${WARM_UP_SECONDS}s"
+    --duration "${duration_seconds}s" --warm-up "${warm_up_seconds}s"
     --result-file "$run_directory/part.json")
   ! is_recorder || command=(chaos --duration "${RECORDER_SECONDS:-$duration_seconds}s"
     --data-dir "$WORK_DIRECTORY/history-$seed")
@@ -185,14 +198,20 @@ run_scenario() {
       ((spare_count > 0)) || fail "rolling-replace needs SPARES of at least 1"
       used_spare_count=$spare_count
       ;;
+    zonal-outage | zonal-slow | zone-loss)
+      ((is_zonal)) || fail "$scenario needs ZONAL=1"
+      duration_seconds=$((steady_seconds + ZONAL_FAULT_SECONDS))
+      ;;
     *)
-      [ -f "$scenario" ] || fail "SCENARIO must be steady, rolling-restart, rolling-replace or a" \
-        "file of faults, got '$scenario'"
+      [ -f "$scenario" ] || fail "SCENARIO must be steady, rolling-restart, rolling-replace," \
+        "zonal-outage, zonal-slow, zone-loss or a file of faults, got '$scenario'"
       duration_seconds=$(awk '/^[0-9]/ { last = $1 } END { print last + 35 }' "$scenario")
       ;;
   esac
   [ ! -d "$RESULT_DIRECTORY/$seed" ] || fail "$RESULT_DIRECTORY/$seed exists; use a new SEED"
+  ((!is_zonal)) || add_zonal_flags
   begin_command "$seed"
+  [ "$role" != replica ] || check_core_count
   [ "$role" != replica ] || install_distribution
   # The copies of a store share their peer secret, so no replica of an earlier run may be left.
   wait_for_machines reset
@@ -202,19 +221,21 @@ run_scenario() {
     rm -rf "$WORK_DIRECTORY/store"
     # The emulator never changes a file of an earlier process.
     cp -al "$WORK_DIRECTORY/preloaded" "$WORK_DIRECTORY/store"
-    start_store "$WORK_DIRECTORY/store" --audit
+    start_store ledger "$WORK_DIRECTORY/store" --audit
   fi
+  [ "$role" != zonal-store ] || start_zonal_store
   wait_for_machines stores-started
   [ "$role" != replica ] || start_initial_replicas
   wait_for_machines replicas-started
   [ "$role" != generator ] || start_load
   wait_for_machines keys-held
+  ((!is_zonal)) || check_feature_level
 
-  start_time=$((release_time + 5 + WARM_UP_SECONDS))
+  start_time=$((release_time + 5 + warm_up_seconds))
   print_progress "measuring $duration_seconds s from $(date -u -d "@$start_time" +%FT%TZ)"
   start_process cpu sample_cpu
   [ "$role" != generator ] || finish_load
-  [ "$role" != replica ] || run_schedule
+  [[ $role != replica && $role != zonal-store ]] || run_schedule
   sleep_until $((start_time + duration_seconds + 1))
   wait_for_machines load-sent
 
@@ -231,7 +252,8 @@ run_scenario() {
 
 ((${#hosts[@]} == machine_count)) ||
   fail "$HOST_FILE has ${#hosts[@]} hosts, but needs $generator_count GENERATORS, $store_count" \
-    "STORES, $replica_count REPLICAS, $spare_count SPARES and $shared_machine_count SHARED_MACHINES"
+    "STORES, $replica_count REPLICAS, $spare_count SPARES, $shared_machine_count SHARED_MACHINES" \
+    "and $zonal_machine_count ZONAL_MACHINES"
 if [ "$*" = preload ]; then
   preload_keys
 elif [[ $# == 3 && $1 == run && $2 =~ ^[0-9]+$ ]]; then

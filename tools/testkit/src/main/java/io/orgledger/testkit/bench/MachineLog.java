@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * cpu ROLE/HOST FIRST_LINE_OF_PROC_STAT
  * start|ready|term|kill|stop|cont|exit REPLICA_NAME
+ * fault NAME
  * move KEY_INDEX SOURCE_NAME TARGET_NAME
  * verified KEY_COUNT WRONG_KEY_COUNT UNCERTAIN_KEY_COUNT
  * warning|problem TEXT
@@ -82,6 +83,7 @@ public final class MachineLog {
           run.timeline()
               .moves()
               .add(new KeyMove(nanos, Integer.parseInt(arguments[0]), arguments[1], arguments[2]));
+      case "fault" -> run.timeline().faults().add(new Fault(arguments[0], nanos, nanos));
       case "verified" -> addVerification(arguments);
       case "warning" -> run.usage().addWarning(fields[2]);
       case "problem" -> run.crashes().add(fields[2]);
