@@ -112,7 +112,7 @@ public final class StoredKeyLoader {
         memory,
         result -> {
           if (result instanceof Found found) {
-            loadLog(key, found, memory, callback);
+            decodeHead(key, found, callback, stored -> loadLog(stored, memory, callback));
           } else {
             onAbsent.run();
           }
@@ -134,15 +134,19 @@ public final class StoredKeyLoader {
         });
   }
 
-  private void loadLog(
-      String key, Found headObject, ReadReservation memory, Consumer<Result> callback) {
+  private static void decodeHead(
+      String key, Found headObject, Consumer<Result> onCorrupt, Consumer<StoredHead> onDecoded) {
     StoredHead stored;
     try {
       stored = StoredHead.decode(key, headObject);
     } catch (CorruptObjectException e) {
-      callback.accept(new Corrupt(String.valueOf(e.getMessage())));
+      onCorrupt.accept(new Corrupt(String.valueOf(e.getMessage())));
       return;
     }
+    onDecoded.accept(stored);
+  }
+
+  private void loadLog(StoredHead stored, ReadReservation memory, Consumer<Result> callback) {
     if (stored.head().getLogId() == 0) {
       replayDeltas(stored, null, callback);
       return;
@@ -236,7 +240,11 @@ public final class StoredKeyLoader {
         memory,
         result -> {
           if (result instanceof Found changed) {
-            loadLog(key, changed, memory, callback);
+            decodeHead(
+                key,
+                changed,
+                callback,
+                later -> loadLaterHead(stored, log, later, memory, callback));
           } else if (!(result instanceof NotModified)) {
             callback.accept(new Corrupt("object " + name + ": deleted during the read"));
           } else if (!(log instanceof LogReader.Records records)) {
@@ -250,6 +258,25 @@ public final class StoredKeyLoader {
             replayDeltas(stored, records, callback);
           }
         });
+  }
+
+  /**
+   * Within a round, the log has dropped only records that the {@code later} head has. Reading the
+   * log again would never end for a key whose checkpoints are faster than that read.
+   */
+  private void loadLaterHead(
+      StoredHead earlier,
+      LogReader.Result log,
+      StoredHead later,
+      ReadReservation memory,
+      Consumer<Result> callback) {
+    if (later.head().getRound() == earlier.head().getRound()
+        && log instanceof LogReader.Records records
+        && !earlier.isUnstartedIn(records.image())) {
+      replayDeltas(later, records, callback);
+    } else {
+      loadLog(later, memory, callback);
+    }
   }
 
   private void replayDeltas(

@@ -5,18 +5,30 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.StoreAccessSettings;
+import io.orgledger.api.StoreWriter;
+import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.direct.DirectStoreWriter;
+import io.orgledger.internal.direct.StoreWorker;
+import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.fsck.BucketChecker;
+import io.orgledger.internal.fsck.Finding;
+import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.SimulatedZones;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -24,6 +36,7 @@ import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Replica a drains, and reserves the key's second round for b, which is on a zonal stream. */
@@ -198,6 +211,81 @@ class ReservedRoundScenarioTest {
 
   @Test
   void reportsReservedHeadThatNeitherLogLists() {
+    storeReservedHeadThatNeitherLogLists();
+
+    Call read = scenario.waitForResponse(cluster.submitStoreRead(KEY));
+
+    assertThat(read.getResponse().toString()).contains("neither its log nor its predecessor");
+  }
+
+  @Test
+  void fsckReportsReservedHeadThatNeitherLogLists() {
+    storeReservedHeadThatNeitherLogLists();
+    SimulatedProcess process = cluster.getReaderProcess();
+    List<Finding> findings = new ArrayList<>();
+    boolean[] done = {false};
+
+    new BucketChecker(
+            process, process.getStore(), 8, 64 << 20, /* collects= */ false, findings::add)
+        .start(() -> done[0] = true);
+    scenario.waitUntil(() -> done[0]);
+
+    assertThat(findings)
+        .filteredOn(finding -> finding.objectName().equals(HEAD_NAME))
+        .singleElement()
+        .matches(finding -> finding.kind() == Finding.Kind.UNREADABLE)
+        .matches(finding -> finding.detail().contains("neither its log nor its predecessor"));
+  }
+
+  @Test
+  void importSealsLogOfUnstartedRound() throws Exception {
+    String key = Scenario.findKeys("a", "b", "c").skip(20).findFirst().orElseThrow();
+    world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
+    scenario.sendWrite(
+        a, cluster.createWrite(key, Action.Kind.ADD, 0, -1, /* timestamped= */ true));
+    a.drain(DRAIN_TIMEOUT);
+    scenario.waitUntil(() -> scenario.audit.findReservedHead(key) != null && !a.holdsKey(key));
+    // The store audit has no imports of existing keys, and the copy has no running replica.
+    SimulatedWorld copy = copyStores();
+
+    var status =
+        createStoreWriter(copy).importKey(key, 1, content -> content.put("entry", new byte[1]));
+    copy.waitUntil(status::isDone, Duration.ofSeconds(60));
+
+    assertThat(status.join()).isEqualTo(ImportStatus.CREATED);
+    Map<String, Found> objects = copy.getStore().getObjects();
+    String rootName = ObjectNames.getRootName(b.getLogId());
+    Root root = ObjectFormat.ROOT.decode(rootName, objects.get(rootName).body(), Root.parser());
+    assertThat(root.getState()).isEqualTo(LogState.LOG_STATE_SEALED);
+    Head head = StoredHead.decode(key, objects.get(ObjectNames.getHeadName(key))).head();
+    assertThat(head.getLogId()).isZero();
+  }
+
+  private SimulatedWorld copyStores() {
+    var copy = new SimulatedWorld(2);
+    copy.getStore().getObjects().putAll(scenario.store.getObjects());
+    for (int index = 0; index < 3; index++) {
+      copy.getZones()
+          .getBucket(index)
+          .getObjects()
+          .putAll(world.getZones().getBucket(index).getObjects());
+    }
+    return copy;
+  }
+
+  private static StoreWriter createStoreWriter(SimulatedWorld world) {
+    SimulatedProcess process = world.startProcess("importer");
+    var memory =
+        new MemoryBudget(1 << 30).getAccount("store_access", MemoryBudget.Priority.REQUEST);
+    var worker =
+        new StoreWorker(
+            process, process.getStore(), Runnable::run, StoreAccessSettings.DEFAULT, memory);
+    return new DirectStoreWriter(new StoreWorkers(List.of(worker), () -> {}));
+  }
+
+  private void storeReservedHeadThatNeitherLogLists() {
     cluster.allowDamage();
     Head head =
         scenario.getHead().toBuilder()
@@ -207,10 +295,6 @@ class ReservedRoundScenarioTest {
             .build();
     Found damaged = new Found(ObjectFormat.HEAD.encode(head, FeatureLevel.LEVEL_3), "damaged");
     scenario.store.getObjects().put(HEAD_NAME, damaged);
-
-    Call read = scenario.waitForResponse(cluster.submitStoreRead(KEY));
-
-    assertThat(read.getResponse().toString()).contains("neither its log nor its predecessor");
   }
 
   /** Drains a, which saves version 201 after the reserved head has landed with version 200. */

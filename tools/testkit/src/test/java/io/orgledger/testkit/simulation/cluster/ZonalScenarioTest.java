@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.Slot;
+import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
@@ -311,6 +312,40 @@ class ZonalScenarioTest {
   }
 
   @Test
+  void completesStoreReadWhoseLogReadIsSlowerThanCheckpoints() {
+    cluster.setReplicaSettings(settings -> ClusterSettings.TINY.withStream(RARE_ROOTS));
+    world.getZones().setSelector(address -> SimulatedZones.FIRST_SET);
+    holder = scenario.startReplica("a");
+    writeUntil(() -> listSlots(first).size() > 3);
+    disconnectBucket(third);
+    long firstPutCount = scenario.getHead().getPutCount();
+
+    Call read = cluster.submitStoreRead(KEY);
+    writeFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.getHead().getPutCount()).isGreaterThan(firstPutCount + 10);
+    assertThat(read.isDone()).isTrue();
+  }
+
+  @Test
+  void enablesReplacesAndDisablesBucketsInRollingDeploys() {
+    startReplicas(RARE_ROOTS);
+    assertThat(listStoresOfSegments()).containsExactly(scenario.store);
+
+    restartReplicasWith(SimulatedZones.FIRST_SET);
+    assertThat(listStoresOfSegments()).containsExactly(first, second, third);
+
+    restartReplicasWith(SimulatedZones.REPLACEMENT_SET);
+    assertThat(listStoresOfSegments())
+        .containsExactly(second, third, world.getZones().getBucket(3));
+
+    restartReplicasWith(null);
+    assertThat(listStoresOfSegments()).containsExactly(scenario.store);
+    assertStoreReadIsCurrent();
+    waitForCollection();
+  }
+
+  @Test
   void sealsLogWithoutTwoBucketsOnlyOnceTheyAreDeclaredDestroyed() {
     startAttachedGroup();
     second.restoreObjects(Map.of());
@@ -519,6 +554,30 @@ class ZonalScenarioTest {
     holder = scenario.startReplica("a");
     successor = scenario.startReplica("b");
     writer = scenario.startReplica("c");
+  }
+
+  /** Restarts one replica after another with {@code set}, while a running one gets writes. */
+  private void restartReplicasWith(ZonalSet set) {
+    world.getZones().setSelector(address -> set);
+    for (SimulatedReplica old : cluster.getLiveReplicas()) {
+      holder = cluster.getLiveReplicas().stream().filter(live -> live != old).findAny().get();
+      old.drain(Duration.ofSeconds(8));
+      writeUntil(() -> !old.getProcess().isAlive());
+      writeUntil(cluster.startReplica(old.getAddress(), old.getAddress())::isReady);
+      writeFor(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Returns the stores that get segments once the streams have settled. */
+  private List<SimulatedStore> listStoresOfSegments() {
+    writeFor(Duration.ofSeconds(5));
+    List<SimulatedStore> stores =
+        Stream.concat(Stream.of(scenario.store), world.getZones().getBuckets().stream()).toList();
+    List<List<String>> earlierSlots = stores.stream().map(ZonalScenarioTest::listSlots).toList();
+    scenario.saveWrites(holder, 10);
+    return stores.stream()
+        .filter(store -> !earlierSlots.get(stores.indexOf(store)).containsAll(listSlots(store)))
+        .toList();
   }
 
   private void writeUntil(BooleanSupplier condition) {
