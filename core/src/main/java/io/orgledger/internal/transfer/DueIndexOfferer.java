@@ -2,9 +2,7 @@ package io.orgledger.internal.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
@@ -32,17 +30,12 @@ final class DueIndexOfferer {
   /** Bounds the offers that are neither acknowledged nor overdue. */
   private static final int MAX_OUTSTANDING_COUNT = 4096;
 
-  private static final Backoff OFFER_TIMEOUT_NANOS =
-      new Backoff(SECONDS.toNanos(3), SECONDS.toNanos(12));
-
-  /** The key of an offer with this many repeats may be damaged, and delays no further offers. */
-  private static final int OVERDUE_REPEAT_COUNT = 7;
-
   private final Scheduler scheduler;
   private final LocalPlacement placement;
   private final KeyTable keys;
   private final DueIndexClient index;
   private final RecoveryOfferSender sender;
+  private final OfferRetransmitter<Outstanding> retransmitter;
 
   /** A key is offered this long before its time. It is too short for the key to become idle. */
   private final long leadMillis;
@@ -67,13 +60,11 @@ final class DueIndexOfferer {
     }
   }
 
-  private static final class Outstanding {
+  private static final class Outstanding extends OfferRetransmitter.TrackedOffer {
     final DueEntry entry;
-    long sentNanos;
-    int repeatCount;
-    boolean isAcknowledged;
 
     Outstanding(DueEntry entry) {
+      super(/* repeatCount= */ 0);
       this.entry = entry;
     }
   }
@@ -91,6 +82,9 @@ final class DueIndexOfferer {
     this.keys = keys;
     this.index = index;
     this.sender = sender;
+    retransmitter =
+        new OfferRetransmitter<>(
+            scheduler, OfferRetransmitter.QUEUED_OFFER_TIMEOUT_NANOS, this::sendOffer);
     leadMillis =
         Math.min(
             RecoveryOfferSender.URGENT_WITHIN_MILLIS, NANOSECONDS.toMillis(idleTimeoutNanos) / 2);
@@ -118,7 +112,8 @@ final class DueIndexOfferer {
     int freeCount = MAX_OUTSTANDING_COUNT;
     List<Partition> stalePartitions = new ArrayList<>();
     for (Partition partition : partitionsByIndexKey.values()) {
-      freeCount -= repeatOffers(partition);
+      int overdueCount = retransmitter.repeatOffers(partition.offersByKey.values());
+      freeCount -= partition.offersByKey.size() - overdueCount;
       if (!partition.isQuerying
           && (partition.queriedVersion != partition.held.getListing().getVersion()
               || partition.nextMillis <= untilMillis
@@ -146,21 +141,6 @@ final class DueIndexOfferer {
         && (dueMillis <= untilMillis || hasDelayInFuture(held));
   }
 
-  /** Returns the number of offers that delay further ones. */
-  private int repeatOffers(Partition partition) {
-    int outstandingCount = 0;
-    for (Outstanding offer : partition.offersByKey.values()) {
-      if (!offer.isAcknowledged
-          && scheduler.getNanos() - offer.sentNanos
-              >= OFFER_TIMEOUT_NANOS.getDelay(offer.repeatCount)) {
-        offer.repeatCount++;
-        sendOffer(offer);
-      }
-      outstandingCount += offer.repeatCount < OVERDUE_REPEAT_COUNT ? 1 : 0;
-    }
-    return outstandingCount;
-  }
-
   private void queryEntries(Partition partition, long untilMillis, int newCount) {
     long version = partition.held.getListing().getVersion();
     partition.isQuerying = true;
@@ -185,13 +165,13 @@ final class DueIndexOfferer {
       // Another entry of the same key follows the removal of the first.
       Outstanding offer = new Outstanding(entry);
       if (partition.offersByKey.putIfAbsent(entry.getKey(), offer) == null) {
+        retransmitter.startRepeats(offer);
         sendOffer(offer);
       }
     }
   }
 
   private void sendOffer(Outstanding offer) {
-    offer.sentNanos = scheduler.getNanos();
     String key = offer.entry.getKey();
     sender.sendOffer(
         placement.findTargetLogId(Text.computeHash(key)),
@@ -209,8 +189,8 @@ final class DueIndexOfferer {
       return;
     }
     Outstanding offer = partition.offersByKey.get(key);
-    if (offer != null && !offer.isAcknowledged && round > offer.entry.getRound()) {
-      offer.isAcknowledged = true;
+    if (offer != null && offer.isOutstanding() && round > offer.entry.getRound()) {
+      retransmitter.stopRepeats(offer);
       index.removeEntry(
           offer.entry,
           () -> {

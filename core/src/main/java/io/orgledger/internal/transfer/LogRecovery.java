@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.internal.base.Scheduler;
@@ -37,13 +36,6 @@ import org.jspecify.annotations.Nullable;
  * each of them, the log is retired (safety rule 9).
  */
 final class LogRecovery {
-  /** The successor queues an offer, so repeating one only covers its loss. */
-  private static final Backoff OFFER_TIMEOUT_NANOS =
-      new Backoff(SECONDS.toNanos(3), SECONDS.toNanos(12));
-
-  /** An offer with this many repeats is past its deadline, and no longer delays other offers. */
-  private static final int OVERDUE_REPEAT_COUNT = 7;
-
   /** An inherited, overdue or awaited log is stalled once no key was acquired for this long. */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
@@ -87,6 +79,7 @@ final class LogRecovery {
   private final LogRetirer retirer;
   private final AwaitedLogs awaitedLogs;
   private final RecoveryOfferSender sender;
+  private final OfferRetransmitter<Entry> retransmitter;
   private final CorruptionReporter corruption;
   private final Reservation batchMemory;
 
@@ -138,7 +131,7 @@ final class LogRecovery {
     RETIRING
   }
 
-  private static final class Entry {
+  private static final class Entry extends OfferRetransmitter.TrackedOffer {
     /** Shares the bytes of the log's index. */
     final ByteString encodedKey;
 
@@ -146,18 +139,12 @@ final class LogRecovery {
     final long nextDueMillis;
     final long runBytes;
     final long keyHash;
-    boolean outstanding;
 
     /** The receiver of the outstanding offer; 0 if the view had none. */
     long successorLogId;
 
-    /** The time of the first offer or its last repeat. A change of the successor keeps it. */
-    long sentNanos;
-
-    boolean wasOffered;
-    int repeatCount;
-
-    Entry(ByteString encodedKey, KeyListing listing) {
+    Entry(ByteString encodedKey, KeyListing listing, int repeatCount) {
+      super(repeatCount);
       this.encodedKey = encodedKey;
       round = listing.round();
       nextDueMillis = listing.nextDueMillis();
@@ -204,6 +191,12 @@ final class LogRecovery {
     nextTrimNanos = startNanos;
     this.admission = admission;
     this.onStepDone = onStepDone;
+    retransmitter =
+        new OfferRetransmitter<>(
+            scheduler,
+            OfferRetransmitter.QUEUED_OFFER_TIMEOUT_NANOS,
+            this::isUrgent,
+            entry -> sendOffer(entry, null));
   }
 
   /**
@@ -376,8 +369,7 @@ final class LogRecovery {
   private void listKey(LogImage sealed, ByteString encodedKey) {
     unlistedKeyCount--;
     for (KeyListing listing : sealed.getListings(List.of(encodedKey.toStringUtf8()))) {
-      Entry entry = new Entry(encodedKey, listing);
-      entry.repeatCount = initialRepeatCount;
+      Entry entry = new Entry(encodedKey, listing, initialRepeatCount);
       entriesByKey.put(encodedKey, entry);
       waitingEntries.add(entry);
     }
@@ -397,25 +389,17 @@ final class LogRecovery {
 
   /** A key whose successor has changed waits again, since the new one needs its records. */
   private void repeatOffers() {
-    long nowNanos = scheduler.getNanos();
-    boolean viewChanged = !placement.getView().equals(offeredView);
-    offeredView = placement.getView();
-    overdueCount = 0;
-    for (Entry entry : entriesByKey.values()) {
-      if (!entry.outstanding) {
-        continue;
-      }
-      overdueCount += entry.repeatCount >= OVERDUE_REPEAT_COUNT ? 1 : 0;
-      int retryCount = isUrgent(entry) ? 0 : entry.repeatCount;
-      if (viewChanged && entry.successorLogId != placement.findTargetLogId(entry.keyHash)) {
-        entry.outstanding = false;
-        waitingEntries.add(entry);
-      } else if (nowNanos - entry.sentNanos >= OFFER_TIMEOUT_NANOS.getDelay(retryCount)) {
-        entry.repeatCount++;
-        entry.sentNanos = nowNanos;
-        sendOffer(entry, null);
+    if (!placement.getView().equals(offeredView)) {
+      offeredView = placement.getView();
+      for (Entry entry : entriesByKey.values()) {
+        if (entry.isOutstanding()
+            && entry.successorLogId != placement.findTargetLogId(entry.keyHash)) {
+          retransmitter.stopRepeats(entry);
+          waitingEntries.add(entry);
+        }
       }
     }
+    overdueCount = retransmitter.repeatOffers(entriesByKey.values());
   }
 
   private List<Entry> selectBatch(int freeCount) {
@@ -480,11 +464,7 @@ final class LogRecovery {
 
   private void sendOffer(Entry entry, @Nullable List<Delta> deltas) {
     entry.successorLogId = placement.findTargetLogId(entry.keyHash);
-    if (!entry.wasOffered) {
-      entry.wasOffered = true;
-      entry.sentNanos = scheduler.getNanos();
-    }
-    entry.outstanding = true;
+    retransmitter.startRepeats(entry);
     sender.sendOffer(
         entry.successorLogId, logId, entry.getKey(), entry.round, isUrgent(entry), deltas);
   }
@@ -521,7 +501,7 @@ final class LogRecovery {
     return (isInherited || overdueCount > 0 || awaitedLogs.isAwaited(logId))
         && scheduler.getNanos() - lastProgressNanos >= STALL_TIMEOUT_NANOS
         && entriesByKey.values().stream()
-            .allMatch(entry -> !entry.outstanding || entry.repeatCount > 0);
+            .allMatch(entry -> !entry.isOutstanding() || entry.getRepeatCount() > 0);
   }
 
   private void trimLog() {
@@ -581,7 +561,7 @@ final class LogRecovery {
    */
   private void restartListing() {
     initialRepeatCount =
-        entriesByKey.values().stream().mapToInt(entry -> entry.repeatCount).min().orElse(0);
+        entriesByKey.values().stream().mapToInt(Entry::getRepeatCount).min().orElse(0);
     unlistedKeyCount = entriesByKey.size();
     nextTrimNanos = scheduler.getNanos() + TRIM_PAUSE_NANOS_PER_KEY * unlistedKeyCount;
     entriesByKey.clear();

@@ -4,6 +4,7 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKey;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * again, until a log has saved an acquire of a higher round (safety rule 9).
  */
 final class ReleasedRounds {
-  private static final long OFFER_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final Backoff OFFER_TIMEOUT_NANOS =
+      new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(1));
 
   /**
    * The state that one successor may not have acknowledged. Requests queue behind it on the link,
@@ -35,7 +37,7 @@ final class ReleasedRounds {
   /** The acquire of a reserved round has these writes in its batch, however full the root is. */
   private static final int MAX_COPIED_BYTES = 64 << 10;
 
-  private final Scheduler scheduler;
+  private final OfferRetransmitter<Entry> retransmitter;
   private final LocalPlacement placement;
   private final LogWriter log;
   private final PeerOutbox outbox;
@@ -44,9 +46,8 @@ final class ReleasedRounds {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final Map<Long, Long> suppliedBytesByLogId = new HashMap<>();
 
-  private static final class Entry {
+  private static final class Entry extends OfferRetransmitter.TrackedOffer {
     final LogKeyEntry listing;
-    long offeredNanos;
 
     /** The receiver of the latest offer, or 0. */
     long successorLogId;
@@ -56,9 +57,9 @@ final class ReleasedRounds {
 
     long suppliedBytes;
 
-    Entry(LogKeyEntry listing, long offeredNanos) {
+    Entry(LogKeyEntry listing) {
+      super(/* repeatCount= */ 0);
       this.listing = listing;
-      this.offeredNanos = offeredNanos;
     }
   }
 
@@ -68,11 +69,11 @@ final class ReleasedRounds {
       LogWriter log,
       PeerOutbox outbox,
       int maxOfferBytes) {
-    this.scheduler = scheduler;
     this.placement = placement;
     this.log = log;
     this.outbox = outbox;
     this.maxOfferBytes = maxOfferBytes;
+    retransmitter = new OfferRetransmitter<>(scheduler, OFFER_TIMEOUT_NANOS, this::offerAgain);
   }
 
   int getKeyCount() {
@@ -98,7 +99,9 @@ final class ReleasedRounds {
   /** Adds a round whose release is saved. */
   void addKey(LogKeyEntry listing) {
     onAcquired(listing.getKey(), listing.getRound());
-    entries.put(listing.getKey(), new Entry(listing, scheduler.getNanos()));
+    Entry entry = new Entry(listing);
+    entries.put(listing.getKey(), entry);
+    retransmitter.startRepeats(entry);
   }
 
   /** Lists and releases the round of {@code head}, which has never served. */
@@ -193,13 +196,7 @@ final class ReleasedRounds {
   }
 
   void runTick() {
-    long nowNanos = scheduler.getNanos();
-    for (Entry entry : entries.values()) {
-      if (nowNanos - entry.offeredNanos >= OFFER_INTERVAL_NANOS) {
-        entry.offeredNanos = nowNanos;
-        offerAgain(entry);
-      }
-    }
+    retransmitter.repeatOffers(entries.values());
   }
 
   private void offerAgain(Entry entry) {
