@@ -312,6 +312,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: state
 
+- [A store read never ended while a zonal bucket was down](fixed/state/store-read-restarts.md)
 - [Checkpoints made a scan pin the deleted leaves again](fixed/state/checkpoints-repin-deleted-leaves.md)
 - [A transaction with 1,000 conditions on values of 2 to 32 KiB got a saved 422](fixed/state/conditions-pin-leaves.md)
 - [Timed-out waits for memory stayed queued](fixed/state/expired-memory-waiters.md)
