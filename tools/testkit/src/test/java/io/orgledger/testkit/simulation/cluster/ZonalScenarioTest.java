@@ -318,6 +318,11 @@ class ZonalScenarioTest {
     holder = scenario.startReplica("a");
     writeUntil(() -> listSlots(first).size() > 3);
     disconnectBucket(third);
+    String rootName = ObjectNames.getRootName(holder.getLogId());
+    scenario.store.addRule(
+        request -> request.clientAddress().equals(READER) && request.isGet(rootName),
+        StoreFault.NONE,
+        Duration.ofMillis(700));
     long firstPutCount = scenario.getHead().getPutCount();
 
     Call read = cluster.submitStoreRead(KEY);
