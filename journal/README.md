@@ -14,6 +14,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
+| [azure-dialect](decisions/store/azure-dialect.md) | Block blobs behind the same HTTP client, without Azure's SDK | Current |
 | [commit-path](decisions/commit/commit-path.md) | Commit interval, hedging, spill size and checkpoint period | Current for root commits. Its checkpoint period is superseded by [cost](decisions/store/cost.md) |
 | [commit-stream](decisions/commit/commit-stream.md) | Replicas share one put through a commit stream | Extended by [stream-by-default](decisions/commit/stream-by-default.md) |
 | [erasure](decisions/commit/erasure.md) | An erasure deletes every copy, and survives crashes | Current |

@@ -20,6 +20,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
  *
  * <pre>{@code
  * StoreLocation.of("s3://billing/production");
+ * StoreLocation.of("azure://account/billing/production");
  * StoreLocation.newBuilder().addUrl("s3://billing").addEndpoint("http://127.0.0.1:9000").build();
  * }</pre>
  *
@@ -31,7 +32,8 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
  */
 public final class StoreLocation {
   private static final Pattern URL_PATTERN =
-      Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/+(\\P{Cc}*?))?/*");
+      Pattern.compile(
+          "(?:s3://|azure://([a-z0-9]{3,24})/)([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])(?:/+(\\P{Cc}*?))?/*");
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)localhost|\\[::1]|127(\\.[0-9]{1,3}){3}");
 
@@ -45,6 +47,7 @@ public final class StoreLocation {
   private final @Nullable String clusterId;
   private final @Nullable String region;
   private final @Nullable AwsCredentialsProvider credentialsProvider;
+  private final @Nullable String azureAccountKey;
   private final @Nullable Path trustedCertificates;
   private final boolean pathStyle;
   private final boolean instanceMetadataEnabled;
@@ -54,12 +57,27 @@ public final class StoreLocation {
    * One bucket prefix.
    *
    * @param prefix empty, or ending in a slash
-   * @param endpoint null for Amazon S3
+   * @param endpoint null for Amazon S3 or Azure itself
+   * @param azureAccount null for the S3 API; otherwise {@code bucket} is a container
    */
-  public record Shard(String bucket, String prefix, @Nullable URI endpoint) {
+  public record Shard(
+      String bucket, String prefix, @Nullable URI endpoint, @Nullable String azureAccount) {
+    /** Creates a shard with the S3 API. */
+    public Shard(String bucket, String prefix, @Nullable URI endpoint) {
+      this(bucket, prefix, endpoint, null);
+    }
+
+    /** Returns the URL for {@link Builder#addUrl}. */
+    public String getUrl() {
+      return (azureAccount == null ? "s3://" : "azure://" + azureAccount + "/")
+          + bucket
+          + "/"
+          + prefix;
+    }
+
     @Override
     public String toString() {
-      return "s3://" + bucket + "/" + prefix + (endpoint == null ? "" : " at " + endpoint);
+      return getUrl() + (endpoint == null ? "" : " at " + endpoint);
     }
   }
 
@@ -69,6 +87,7 @@ public final class StoreLocation {
     clusterId = builder.clusterId;
     region = builder.region;
     credentialsProvider = builder.credentialsProvider;
+    azureAccountKey = builder.azureAccountKey;
     trustedCertificates = builder.trustedCertificates;
     directMinioAllowed = builder.directMinioAllowed;
     boolean hasEndpoint = !builder.endpoints.isEmpty();
@@ -110,6 +129,11 @@ public final class StoreLocation {
   /** Returns the credentials, or null for those of the standard AWS settings. */
   public @Nullable AwsCredentialsProvider getCredentialsProvider() {
     return credentialsProvider;
+  }
+
+  /** Returns the key of an Azure account, or null for {@code AZURE_STORAGE_KEY}. */
+  public @Nullable String getAzureAccountKey() {
+    return azureAccountKey;
   }
 
   /** Returns the PEM file of the endpoints' authorities, or null for the JVM's trust store. */
@@ -156,6 +180,7 @@ public final class StoreLocation {
     private @Nullable String clusterId;
     private @Nullable String region;
     private @Nullable AwsCredentialsProvider credentialsProvider;
+    private @Nullable String azureAccountKey;
     private @Nullable Path trustedCertificates;
     private @Nullable Boolean pathStyle;
     private @Nullable Boolean instanceMetadataEnabled;
@@ -164,7 +189,8 @@ public final class StoreLocation {
     private Builder() {}
 
     /**
-     * Adds {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX}. A single URL serves all endpoints.
+     * Adds {@code s3://BUCKET[/PREFIX]} or {@code azure://ACCOUNT/CONTAINER[/PREFIX]}. A single URL
+     * serves all endpoints.
      */
     public Builder addUrl(String url) {
       buckets.add(parseUrl(url));
@@ -187,15 +213,17 @@ public final class StoreLocation {
       Matcher matcher = URL_PATTERN.matcher(url.strip());
       if (!matcher.matches()) {
         throw new IllegalArgumentException(
-            "store URL must be s3://BUCKET/PREFIX, with a bucket name of 3 to 63 lowercase"
+            "store URL must be s3://BUCKET/PREFIX or azure://ACCOUNT/CONTAINER/PREFIX,"
+                + " with a bucket name of 3 to 63 lowercase"
                 + " letters, digits, dots and hyphens, got "
                 + url);
       }
-      String prefix = Objects.requireNonNullElse(matcher.group(2), "");
+      String prefix = Objects.requireNonNullElse(matcher.group(3), "");
       if (!prefix.isEmpty()) {
         Text.checkIdentifier("the prefix of a store URL", prefix, MAX_PREFIX_BYTES);
       }
-      return new Shard(matcher.group(1), prefix.isEmpty() ? "" : prefix + "/", null);
+      return new Shard(
+          matcher.group(2), prefix.isEmpty() ? "" : prefix + "/", null, matcher.group(1));
     }
 
     /**
@@ -262,6 +290,12 @@ public final class StoreLocation {
       return this;
     }
 
+    /** Sets the Base64 key of an Azure account. Default: the variable {@code AZURE_STORAGE_KEY}. */
+    public Builder setAzureAccountKey(String azureAccountKey) {
+      this.azureAccountKey = azureAccountKey;
+      return this;
+    }
+
     /** Sets a PEM file of authorities for HTTPS endpoints. Default: the JVM's trust store. */
     public Builder setTrustedCertificates(Path trustedCertificates) {
       Arguments.checkReadable("trustedCertificates", trustedCertificates);
@@ -303,7 +337,15 @@ public final class StoreLocation {
     public StoreLocation build() {
       List<Shard> shards = pairEndpoints(buckets, endpoints);
       List<Shard> zonal = buildZonalBuckets();
+      String account = shards.get(0).azureAccount();
+      if (shards.stream().anyMatch(shard -> !Objects.equals(shard.azureAccount(), account))) {
+        throw new IllegalArgumentException(
+            "the shards must all be s3:// URLs, or all of one Azure account, got " + shards);
+      }
       for (Shard bucket : zonal) {
+        if (account != null || bucket.azureAccount() != null) {
+          throw new IllegalArgumentException("zonal buckets and their store must be s3:// URLs");
+        }
         if (shards.contains(bucket)) {
           throw new IllegalArgumentException("zonal bucket " + bucket + " is also the store");
         }
@@ -355,7 +397,7 @@ public final class StoreLocation {
       for (int index = 0; index < Math.max(urlCount, endpointCount); index++) {
         Shard bucket = buckets.get(index % urlCount);
         URI endpoint = endpointCount == 0 ? null : endpoints.get(index % endpointCount);
-        Shard shard = new Shard(bucket.bucket(), bucket.prefix(), endpoint);
+        Shard shard = new Shard(bucket.bucket(), bucket.prefix(), endpoint, bucket.azureAccount());
         if (shards.contains(shard)) {
           throw new IllegalArgumentException("shard " + shard + " is given twice");
         }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.bucket;
 
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.azure.AzureDialect;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.BlockingShard.StoredRecord;
 import io.orgledger.internal.http.HttpObjectStore;
@@ -20,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store whose layout and cluster id have been verified. It stays open until its event loop
@@ -35,7 +37,10 @@ public final class Bucket {
 
   private final List<BlockingShard> shards = new ArrayList<>();
   private final StoreLocation location;
-  private final S3Signer signer;
+
+  /** Null for Azure, which needs no AWS settings. */
+  private final @Nullable S3Signer signer;
+
   private final ObjectStore store;
   private final boolean isNew;
   private StoredRecord stored;
@@ -60,7 +65,10 @@ public final class Bucket {
     this.location = location;
     location.getShards().forEach(Bucket::checkRegional);
     checkDistinctZones(location.getZonalBuckets());
-    signer = new S3Signer(loop.getStoreContext(), location);
+    signer =
+        location.getShards().get(0).azureAccount() == null
+            ? new S3Signer(loop.getStoreContext(), location)
+            : null;
     List<HttpObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
       HttpObjectStore shardStore = openShard(loop, shard, metrics);
@@ -202,7 +210,9 @@ public final class Bucket {
       EventLoop loop, StoreLocation.Shard shard, Metrics metrics, String metricPrefix) {
     return new HttpObjectStore(
         loop,
-        S3Dialects.createDialect(location, shard, signer),
+        signer == null
+            ? new AzureDialect(location, shard, loop::getWallMillis)
+            : S3Dialects.createDialect(location, shard, signer),
         location.getTrustedCertificates(),
         metrics,
         metricPrefix);

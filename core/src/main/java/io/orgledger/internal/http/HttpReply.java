@@ -1,6 +1,7 @@
 package io.orgledger.internal.http;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,16 @@ public record HttpReply(int status, MultiMap headers, ByteString body) {
   public @Nullable String getStrongEtag() {
     String etag = headers.get(HttpHeaders.ETAG);
     return etag != null && etag.startsWith("W/") ? etag.substring(2) : etag;
+  }
+
+  /** Classifies a failure by its status alone. */
+  public static FailureKind classifyStatus(int status) {
+    return switch (status) {
+      case 429, 503 -> FailureKind.THROTTLED;
+      case 413 -> FailureKind.TOO_LARGE;
+      case 301, 308, 400, 401, 403, 404, 405, 411, 414, 415, 431, 501 -> FailureKind.PERMANENT;
+      default -> FailureKind.TRANSIENT;
+    };
   }
 
   /** If false, the body ended with the connection, possibly early. */

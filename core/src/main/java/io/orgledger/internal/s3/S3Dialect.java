@@ -5,6 +5,7 @@ import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.HttpOrigin;
+import io.orgledger.internal.http.ObjectRequests;
 import io.orgledger.internal.http.StoreDialect;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Failed;
@@ -102,27 +103,14 @@ final class S3Dialect implements StoreDialect {
 
   @Override
   public Call<GetResult> buildGet(GetRequest request) {
-    SdkHttpRequest.Builder builder = newObjectRequest(request.name());
-    if (request.length() > 0) {
-      long lastOffset = request.offset() + request.length() - 1;
-      builder.putHeader("Range", "bytes=" + request.offset() + "-" + lastOffset);
-    }
-    if (request.ifNoneMatch() != null) {
-      builder.putHeader("If-None-Match", request.ifNoneMatch());
-    }
-    return new Call<>(
-        builder.build(), ByteString.EMPTY, reply -> S3Replies.parseGetReply(request, reply));
+    return ObjectRequests.buildGet(
+        request, newObjectRequest(request.name()), S3Replies::parseGetError);
   }
 
   /** The start-up probe is a writer's first put, so a refused server gets no other. */
   @Override
   public Call<PutResult> buildPut(String name, ByteString body, PutCondition condition) {
-    SdkHttpRequest.Builder builder = newObjectRequest(name).method(SdkHttpMethod.PUT);
-    if (condition.ifMatch() != null) {
-      builder.putHeader("If-Match", condition.ifMatch());
-    } else if (condition.ifAbsent()) {
-      builder.putHeader("If-None-Match", "*");
-    }
+    SdkHttpRequest.Builder builder = ObjectRequests.setPut(newObjectRequest(name), condition);
     return new Call<>(
         builder.build(),
         body,
@@ -150,7 +138,7 @@ final class S3Dialect implements StoreDialect {
   @Override
   public Call<DeleteResult> buildDelete(List<String> names) {
     ByteString body =
-        S3Xml.encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
+        encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
     return new Call<>(
         bucketRequest.toBuilder()
             .method(SdkHttpMethod.POST)
@@ -176,6 +164,18 @@ final class S3Dialect implements StoreDialect {
   @Override
   public String toString() {
     return shard.toString();
+  }
+
+  /** Returns the body of a DeleteObjects request whose response lists only failures. */
+  private static ByteString encodeDeleteRequest(List<String> keys) {
+    StringBuilder xml =
+        new StringBuilder(
+            "<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"><Quiet>true</Quiet>");
+    for (String key : keys) {
+      String escaped = key.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+      xml.append("<Object><Key>").append(escaped).append("</Key></Object>");
+    }
+    return ByteString.copyFromUtf8(xml.append("</Delete>").toString());
   }
 
   private static boolean isMinio(MultiMap headers) {

@@ -2,22 +2,19 @@ package io.orgledger.internal.s3;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import io.netty.handler.codec.DateFormatter;
 import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.http.StoreDialect.FailureException;
+import io.orgledger.internal.http.XmlDocument;
 import io.orgledger.internal.store.ObjectStore.Absent;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.ListResult;
 import io.orgledger.internal.store.ObjectStore.Listed;
-import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
@@ -41,25 +38,7 @@ final class S3Replies {
 
   private S3Replies() {}
 
-  static GetResult parseGetReply(GetRequest request, HttpReply reply) {
-    // A server may answer 200 to a range that covers the whole object.
-    boolean isWholeObjectExpected =
-        request.length() == 0 || (request.offset() == 0 && reply.body().size() <= request.length());
-    boolean hasExpectedBytes =
-        reply.status() == 200
-            ? isWholeObjectExpected
-            : reply.status() == 206 && request.length() > 0;
-    String etag = reply.getStrongEtag();
-    if (hasExpectedBytes && etag != null) {
-      return new Found(reply.body(), etag);
-    }
-    if (reply.status() == 416 && request.length() > 0) {
-      // The range starts past the end. The caller reports the short read; a retry cannot help.
-      return new Found(ByteString.EMPTY, "");
-    }
-    if (reply.status() == 304 && request.ifNoneMatch() != null) {
-      return new NotModified();
-    }
+  static GetResult parseGetError(HttpReply reply) {
     return isNoSuchKey(reply) ? new Absent() : describeReply(reply);
   }
 
@@ -76,7 +55,7 @@ final class S3Replies {
   }
 
   static ListResult parseListReply(String shardPrefix, HttpReply reply) {
-    S3Xml document = S3Xml.parseDocument(reply.body());
+    XmlDocument document = XmlDocument.parseDocument(reply.body());
     boolean isComplete = document.getText("IsTruncated").equals("false");
     String token = document.getText("NextContinuationToken");
     if (reply.status() != 200
@@ -91,7 +70,7 @@ final class S3Replies {
 
   /** DeleteObjects reports the failure of a key inside a response with status 200. */
   static DeleteResult parseDeleteReply(HttpReply reply) {
-    S3Xml document = S3Xml.parseDocument(reply.body());
+    XmlDocument document = XmlDocument.parseDocument(reply.body());
     if (reply.status() != 200 || !document.rootName().equals("DeleteResult")) {
       return describeReply(reply);
     }
@@ -106,7 +85,7 @@ final class S3Replies {
 
   /** Returns the session, or throws a {@link FailureException}. */
   static S3Session parseSessionReply(HttpReply reply) {
-    S3Xml document = S3Xml.parseDocument(reply.body());
+    XmlDocument document = XmlDocument.parseDocument(reply.body());
     String token = document.getText("SessionToken");
     Date responseDate =
         DateFormatter.parseHttpDate(requireNonNullElse(reply.headers().get(HttpHeaders.DATE), ""));
@@ -123,7 +102,7 @@ final class S3Replies {
 
   static boolean isSessionRejected(HttpReply reply) {
     return reply.status() == 400
-        && TOKEN_ERROR_CODES.contains(S3Xml.parseDocument(reply.body()).getText("Code"));
+        && TOKEN_ERROR_CODES.contains(XmlDocument.parseDocument(reply.body()).getText("Code"));
   }
 
   /** Classifies an error that has no status of its own. */
@@ -150,11 +129,11 @@ final class S3Replies {
    */
   private static boolean isNoSuchKey(HttpReply reply) {
     return reply.status() == 404
-        && S3Xml.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
+        && XmlDocument.parseDocument(reply.body()).getText("Code").equals("NoSuchKey");
   }
 
   private static Failed describeReply(HttpReply reply) {
-    S3Xml error = S3Xml.parseDocument(reply.body());
+    XmlDocument error = XmlDocument.parseDocument(reply.body());
     String code = error.getText("Code");
     String reason = "status " + reply.status() + " " + code + " " + error.getText("Message");
     FailureKind kind = classifyError(reply.status(), code);
@@ -165,20 +144,15 @@ final class S3Replies {
   }
 
   static FailureKind classifyError(int status, String code) {
-    return switch (status) {
-      case 429, 503 -> FailureKind.THROTTLED;
-      case 409 ->
-          code.equals("ConditionalRequestConflict") ? FailureKind.CONFLICT : FailureKind.TRANSIENT;
-      case 400 ->
-          switch (code) {
-            // S3 reports an upload that was too slow with status 400, and expects a retry.
-            case "RequestTimeout" -> FailureKind.TRANSIENT;
-            case "EntityTooLarge" -> FailureKind.TOO_LARGE;
-            default -> FailureKind.PERMANENT;
-          };
-      case 413 -> FailureKind.TOO_LARGE;
-      case 301, 308, 401, 403, 404, 405, 411, 414, 415, 431, 501 -> FailureKind.PERMANENT;
-      default -> FailureKind.TRANSIENT;
-    };
+    if (status == 409 && code.equals("ConditionalRequestConflict")) {
+      return FailureKind.CONFLICT;
+    }
+    // S3 reports an upload that was too slow with status 400, and expects a retry.
+    if (status == 400 && code.equals("RequestTimeout")) {
+      return FailureKind.TRANSIENT;
+    }
+    return status == 400 && code.equals("EntityTooLarge")
+        ? FailureKind.TOO_LARGE
+        : HttpReply.classifyStatus(status);
   }
 }

@@ -45,7 +45,7 @@ public record StoreAddress(
   private static void addBucketFlags(
       List<String> flags, String flagPrefix, List<StoreLocation.Shard> buckets) {
     for (StoreLocation.Shard shard : buckets) {
-      flags.addAll(List.of(flagPrefix + "store", "s3://" + shard.bucket() + "/" + shard.prefix()));
+      flags.addAll(List.of(flagPrefix + "store", shard.getUrl()));
       if (shard.endpoint() != null) {
         flags.addAll(List.of(flagPrefix + "endpoint", shard.endpoint().toString()));
       }

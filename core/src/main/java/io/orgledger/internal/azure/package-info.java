@@ -1,0 +1,2 @@
+/** The dialect of Azure Blob Storage. */
+package io.orgledger.internal.azure;
