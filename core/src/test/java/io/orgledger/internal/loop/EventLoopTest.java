@@ -12,11 +12,21 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class EventLoopTest {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-  private final EventLoop loop = new EventLoop(fatalError::complete, false);
+  private final boolean separateIoThreads;
+  private final EventLoop loop;
+
+  EventLoopTest(boolean separateIoThreads) {
+    this.separateIoThreads = separateIoThreads;
+    loop = new EventLoop(fatalError::complete, separateIoThreads);
+  }
 
   @AfterEach
   void closeLoop() {
@@ -95,7 +105,7 @@ class EventLoopTest {
   void runsNetworkTaskAtOnceOnlyOnTheNetworkThread() throws Exception {
     CompletableFuture<Boolean> ranAtOnce = new CompletableFuture<>();
     CompletableFuture<Boolean> ranOnProtocolThread = new CompletableFuture<>();
-    loop.execute(
+    loop.runOnNetworkThread(
         () -> {
           loop.runOnNetworkThread(() -> ranAtOnce.complete(true));
           ranAtOnce.complete(false);
@@ -103,7 +113,7 @@ class EventLoopTest {
     loop.runOnNetworkThread(() -> ranOnProtocolThread.complete(loop.isProtocolThread()));
 
     assertThat(ranAtOnce.get()).isTrue();
-    assertThat(ranOnProtocolThread.get()).isTrue();
+    assertThat(ranOnProtocolThread.get()).isEqualTo(!separateIoThreads);
   }
 
   @Test
