@@ -144,6 +144,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: library
 
+- [A refused answer was dropped, and its webhook was sent again](fixed/library/refused-answer-dropped.md)
 - [`advanceClock` parks an entry whose handler succeeds](fixed/library/advance-clock-parks-entry.md)
 - [`advanceClock` did not do what its Javadoc said](fixed/library/advance-clock.md)
 - [A blocking request hash was not quarantined](fixed/library/alias-hash-not-quarantined.md)
@@ -279,6 +280,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Imported keys without a marker were forgotten](fixed/operations/unmarked-imports.md)
 - [The upgrade stopped a running replica of format 1](fixed/operations/upgrade-beside-running-replica.md)
 - [A usage error printed a secret](fixed/operations/usage-error-prints-secret.md)
+- [The warm-up omitted its failover when the CPU was contended](fixed/operations/warm-up-gives-up-under-load.md)
 
 ## Fixed: ownership
 

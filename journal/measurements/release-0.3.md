@@ -75,7 +75,7 @@ Seeds from 92000000 acknowledged 3.3 million writes. None lost a write or applie
 
 | Seed | Cause |
 | --- | --- |
-| 92003532 | A webhook's second attempt comes 30.8 s after its first, and the check allows 20 s without progress. With longer timeouts the seed passes |
+| 92003532 | A webhook's second attempt comes 30.8 s after its first, and the check allows 20 s without progress. The first answer had been [refused and dropped](../bugs/fixed/library/refused-answer-dropped.md) |
 | 92015118 | A store read has no response. That is the symptom of reads that start over at each checkpoint while a zonal bucket is down; this seed was not traced |
 
 The fixed seed 93 showed that the garbage check was wrong: on tiny pages, merges put new segments for over 2 minutes, and it reported one that was 0.5 s old.

@@ -140,7 +140,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
   @Override
   public boolean isIdle() {
-    return attempts.isEmpty() && pendingReportCount == 0 && unsavedAnswers.isEmpty();
+    // Only an answer for a late completion is lost with the replica.
+    return attempts.isEmpty()
+        && pendingReportCount == 0
+        && unsavedAnswers.stream().noneMatch(answer -> answer.report().hasMessage());
   }
 
   @Override
@@ -413,8 +416,8 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
           // A separate event, because the engine is in the middle of answering.
           scheduler.execute(() -> reportError(error));
         }
-      } else if (report.hasMessage() && (isResubmitting || unsavedAnswers.add(answer))) {
-        // If the entry is gone, no later attempt repeats this answer.
+      } else if (isResubmitting || unsavedAnswers.add(answer)) {
+        // A later attempt would repeat the delivery, and there is none if the entry is gone.
         isResubmitting = true;
         submitReportAfter(needsMessage ? 0 : RESUBMIT_DELAY_NANOS, report);
         return;

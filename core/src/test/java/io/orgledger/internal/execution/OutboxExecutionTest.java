@@ -244,6 +244,20 @@ class OutboxExecutionTest {
   }
 
   @Test
+  void resubmitsRefusedAnswerWithoutAnotherAttempt() {
+    enqueue("a");
+    fixture.fireDueTimers();
+
+    fixture.isCutOff = true;
+    answer(0, 500);
+    fixture.isCutOff = false;
+    fixture.advance(Duration.ofSeconds(3));
+
+    assertThat(readPaid()).isEqualTo(500);
+    assertThat(deliveries).hasSize(1);
+  }
+
+  @Test
   void keepsEntryUntilItsOutboxIsRegistered() {
     enqueue("a");
     fixture.deploy(Application.newBuilder(), ExecutionSettings.DEFAULT);
