@@ -160,6 +160,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [manual](decisions/structure/manual.md) | The manual's layout, and where its details went | Current |
 | [node-and-engine](decisions/structure/node-and-engine.md) | The process and its engine are separate classes | Current |
 | [packages](decisions/structure/packages.md) | Packages by job, and test tools under `tools/` | Current |
+| [several-engines](decisions/structure/several-engines.md) | A replica is one member with a log for each engine | Current |
 | [runtime-threads](decisions/structure/runtime-threads.md) | The threads of a replica | Current |
 
 ## Testing

@@ -24,11 +24,6 @@ Listing the transitions showed one that the old comment lacked: from joining to 
 | Key the member table and the messages by `MemberId` | Gossip, pings and seals name a member by its log id on the wire, so that is a change of format |
 | A `oneof` for each subsystem in `OwnershipMessage` | One message batches forwards, answers and offers for a peer, so that changes sent bytes too |
 
-**What still assumes one engine.**
-
-- `FencedUploadStore` asks one engine for its read barrier, but lies below the shared `StoreScheduler`.
-- `StreamService` has one sender, and `StreamHostService` stores new streams under the latest log.
-- The stream writers reserve from the engine's memory budget.
-- `MembershipLifecycle.Host` opens, commits and closes one log.
+[Several engines](several-engines.md) build on this boundary. Each has its own store scheduler and stream sender.
 
 **What still assumes one thread.** `StreamHostService` uses the node's `Scheduler`, `StoreScheduler`, `Metrics` and `StreamPeers.getView`. A thread of its own needs its own of each, and [was not built](../commit/busy-writer.md).

@@ -50,6 +50,12 @@ final class ReplicaOptions {
   int httpThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
   @Option(
+      names = "--engines",
+      paramLabel = "N",
+      description = "Threads that serve keys, each with a log and a share of the heap. Default: 1.")
+  int engineCount = 1;
+
+  @Option(
       names = "--http-idle-timeout",
       paramLabel = "SECONDS",
       description = "Closes idle connections. Keep it above the load balancer's. Default: 180.")
@@ -201,6 +207,7 @@ final class ReplicaOptions {
             .setListenAddress(listenAddress)
             .setSingleHost(singleHost)
             .setZone(zone)
+            .setEngineCount(engineCount)
             .setWeightFixed(weightFixed)
             .setFeatureLevelHeld(featureLevelHeld)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));

@@ -7,7 +7,6 @@ import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.ClusterRecord;
-import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -16,7 +15,6 @@ import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.PeerKeys;
 import io.orgledger.internal.tcp.TcpNetwork;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -90,15 +88,5 @@ public final class ScriptedReplica implements ReplicaProtocol {
   @Override
   public void drain(long timeoutNanos, Runnable onDrained) {
     onDrained.run();
-  }
-
-  @Override
-  public List<HandoffEvent> getRecentHandoffs() {
-    return List.of();
-  }
-
-  @Override
-  public Map<String, Long> getBusiestKeys() {
-    return Map.of();
   }
 }

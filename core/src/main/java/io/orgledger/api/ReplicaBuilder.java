@@ -16,6 +16,7 @@ import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.WeightSettings;
 import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
@@ -60,6 +61,7 @@ public final class ReplicaBuilder {
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
+  private int engineCount = 1;
   private boolean weightFixed;
   private double weight = Advertisement.DEFAULT_WEIGHT;
   private Duration stallTolerance =
@@ -340,6 +342,23 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Sets the number of engines, from 1 to 16. Each has a thread that runs commands, and an equal
+   * share of the replica's keys, memory limits and concurrent deliveries. More than one takes
+   * effect only if the cluster has feature level 3 at the start. Default: 1, because the commands
+   * of different keys otherwise run concurrently, and the cores may be the application's. With
+   * thread-safe commands, give the replica one engine for every two cores that it may use
+   * (journal/decisions/structure/several-engines.md).
+   */
+  public ReplicaBuilder setEngineCount(int engineCount) {
+    if (engineCount < 1 || engineCount > LogIds.MAX_ENGINE_COUNT) {
+      throw new IllegalArgumentException(
+          "engineCount must be from 1 to " + LogIds.MAX_ENGINE_COUNT + ", got " + engineCount);
+    }
+    this.engineCount = engineCount;
+    return this;
+  }
+
+  /**
    * Sets this replica's share of the keys relative to its peers, from 0.001 to 1,000: twice the
    * weight gives twice the keys. It takes effect from feature level 3 on. Default: 1.
    */
@@ -465,6 +484,8 @@ public final class ReplicaBuilder {
         maxClockSkew,
         featureLevelHeld,
         featureLevelRiseDelay,
+        // Each engine needs a delivery permit.
+        Math.min(engineCount, maxConcurrentDeliveries),
         new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
         new EngineSettings(
             logSettings.withStream(StreamSettings.forZone(zone)),

@@ -53,6 +53,7 @@ class StoreReadClockTest {
           loop,
           adapters.store(),
           adapters.openSeparateStore(),
+          adapters.openSecondaryAdapters(),
           adapters.clusterId(),
           adapters.clusterRecord(),
           adapters.hasImportMarkers(),

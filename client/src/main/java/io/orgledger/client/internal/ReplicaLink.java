@@ -353,7 +353,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       View view = router.getView();
       // The lost fraction of a fleet loads the survivors, so that fraction of the linger applies.
       int memberCount =
-          lingerTickCount > 0 ? view.getCandidates().size() : view.getSealedLogIds().size();
+          lingerTickCount > 0 ? view.getCandidateReplicas().size() : view.getSealedLogIds().size();
       if (memberCount > 0) {
         loop.schedule(Linger.computeNanos(memberCount), this::sendBatch);
       } else {

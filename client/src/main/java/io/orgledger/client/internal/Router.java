@@ -1,11 +1,11 @@
 package io.orgledger.client.internal;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -107,9 +107,9 @@ final class Router {
     if (call.hinted || !hasSuspects()) {
       return;
     }
-    Member owner = requireNonNull(view.getPlacement().findPreferredOwner(call.keyHash));
-    ReplicaLink ownerLink = linksByAddress.get(owner.address());
-    if (ownerLink == null || !ownerLink.isNewlySilent()) {
+    Member owner = view.getPlacement().findPreferredOwner(call.keyHash);
+    ReplicaLink ownerLink = owner == null ? null : linksByAddress.get(owner.address());
+    if (owner == null || ownerLink == null || !ownerLink.isNewlySilent()) {
       return;
     }
     call.hinted = true;
@@ -216,8 +216,8 @@ final class Router {
    * overload, where sending their calls through others would triple the messages.
    */
   boolean mayDivertCalls() {
-    int memberCount = view.getCandidates().size();
-    return memberCount - getRoutingView().getCandidates().size()
+    int memberCount = view.getCandidateReplicas().size();
+    return memberCount - getRoutingView().getCandidateReplicas().size()
         < Math.max(MIN_DIVERTED_REPLICAS, memberCount / REPLICAS_PER_DIVERTED);
   }
 
@@ -333,7 +333,7 @@ final class Router {
    */
   private @Nullable Member selectAlternative(Call call) {
     Member owner = view.findTarget(call.keyHash);
-    List<Member> answering = getRoutingView().getCandidates();
+    List<Member> answering = getRoutingView().getCandidateReplicas();
     if (owner == null || answering.isEmpty()) {
       return null;
     }
@@ -345,7 +345,9 @@ final class Router {
       return getRoutingView().findTarget(call.keyHash);
     }
     int offset = 1 + Math.floorMod(call.keyHash + call.failureCount / 2, BYPASS_COUNT);
-    return answering.get((view.getCandidates().indexOf(owner) + offset) % answering.size());
+    int ownerIndex =
+        view.getCandidateReplicas().indexOf(view.findMember(LogIds.getPrimaryId(owner.logId())));
+    return answering.get((ownerIndex + offset) % answering.size());
   }
 
   private View getRoutingView() {
@@ -360,7 +362,7 @@ final class Router {
   }
 
   private boolean hasSuspects() {
-    return getRoutingView().getCandidates().size() < view.getCandidates().size();
+    return getRoutingView().getCandidateReplicas().size() < view.getCandidateReplicas().size();
   }
 
   private boolean isAnswering(Member member) {

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heap that one replica may use for everything that grows with input or state. Work in progress
+ * The heap that one engine may use for everything that grows with input or state. Work in progress
  * reserves its bytes in an {@link Account} before it allocates them, and may use five eighths of
  * the budget, or what the {@link #setResidentBytes resident bytes} leave. Key states and cached
  * pages use the rest. Thread-safe, and deterministic on one thread.
@@ -59,8 +59,8 @@ public final class MemoryBudget {
 
   private record Waiter(long byteCount, Executor executor, Consumer<Reservation> callback) {}
 
-  private final long limitBytes;
-  private final long workLimitBytes;
+  private volatile long limitBytes;
+  private volatile long workLimitBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   // Written under this object's lock.
@@ -74,8 +74,13 @@ public final class MemoryBudget {
   private volatile Runnable evictionTrigger = () -> {};
 
   public MemoryBudget(long limitBytes) {
-    this.limitBytes = limitBytes;
-    workLimitBytes = limitBytes / 8 * 5;
+    raiseLimit(limitBytes);
+  }
+
+  /** Raises the limit, before the start of the engine that derives its own limits from it. */
+  public void raiseLimit(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    workLimitBytes = newLimitBytes / 8 * 5;
   }
 
   /** Returns the budget for a heap. With more live data, G1 cannot avoid full collections. */

@@ -99,13 +99,17 @@ public final class Bucket {
     }
     isNew = existing == null;
     stored = existing == null ? layout.createLayout() : existing;
-    store =
-        new FeatureLevelStore(
-            new ZonalBucketPool(
-                stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
-                location.getZonalBuckets(),
-                shard -> openShard(loop, shard, metrics, "zonal_")),
-            FeatureLevelStore.getLevel(stored.record()));
+    store = combineShards(stores, loop, metrics, FeatureLevelStore.getLevel(stored.record()));
+  }
+
+  private ObjectStore combineShards(
+      List<HttpObjectStore> stores, EventLoop loop, Metrics metrics, FeatureLevel level) {
+    return new FeatureLevelStore(
+        new ZonalBucketPool(
+            stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
+            location.getZonalBuckets(),
+            shard -> openShard(loop, shard, metrics, "zonal_")),
+        level);
   }
 
   /**
@@ -148,6 +152,13 @@ public final class Bucket {
 
   public ObjectStore getStore() {
     return store;
+  }
+
+  /** Returns a client like {@link #getStore}, with connections of its own on {@code otherLoop}. */
+  public ObjectStore openStore(EventLoop otherLoop, Metrics metrics) {
+    List<HttpObjectStore> stores =
+        location.getShards().stream().map(shard -> openShard(otherLoop, shard, metrics)).toList();
+    return combineShards(stores, otherLoop, metrics, store.getFeatureLevel());
   }
 
   /** Returns a client of the first shard that shares only the credentials with this bucket. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.direct.KeySchedule;
 import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.engine.LogEngine;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -64,9 +65,8 @@ public final class ClockAdvancer {
   private long findRetryDelayMillis() {
     boolean hasProgress = waitForDueWork(KeySchedule::nextAttemptMillis);
     // The step would end an attempt whose handler is not called yet, and could park its entry.
-    for (EmbeddedReplica replica : replicas) {
-      waitUntilEmpty(
-          () -> inspectKeys(replica, running -> running.engine.listKeysAwaitingHandler()));
+    for (RunningEngine engine : listEngines()) {
+      waitUntilEmpty(() -> inspectKeys(engine, LogEngine::listKeysAwaitingHandler));
     }
     long nowMillis = environment.getWallMillis();
     return readKeys().stream()
@@ -101,21 +101,22 @@ public final class ClockAdvancer {
     replicas.get(0).getHolder(key.key()).join();
   }
 
+  private List<RunningEngine> listEngines() {
+    return replicas.stream().flatMap(replica -> replica.getEngines().stream()).toList();
+  }
+
   private void flushIds() {
-    for (EmbeddedReplica replica : replicas) {
+    for (RunningEngine engine : listEngines()) {
       Supplier<List<String>> pendingKeys =
-          replica
-              .inspect(running -> running.engine.flushIds())
-              .exceptionally(stalled -> List::of)
-              .join();
-      waitUntilEmpty(() -> inspectKeys(replica, running -> pendingKeys.get()));
+          engine.inspect(LogEngine::flushIds).exceptionally(stalled -> List::of).join();
+      waitUntilEmpty(() -> inspectKeys(engine, unused -> pendingKeys.get()));
     }
   }
 
   /** A timer may stall the replica after any step, and the replica then has no work to wait for. */
   private static List<String> inspectKeys(
-      EmbeddedReplica replica, Function<RunningReplica, List<String>> reader) {
-    return replica.inspect(reader).exceptionally(stalled -> List.of()).join();
+      RunningEngine engine, Function<LogEngine, List<String>> reader) {
+    return engine.inspect(reader).exceptionally(stalled -> List.of()).join();
   }
 
   /** Returns false if {@code pendingWork} stays unchanged for the timeout. */

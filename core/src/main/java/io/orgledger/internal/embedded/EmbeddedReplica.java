@@ -17,6 +17,7 @@ import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.embedded.SubmissionQueue.Submission;
+import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.loop.CallbackDispatcher;
 import io.orgledger.internal.loop.ResultCallbacks;
@@ -65,7 +66,8 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
   public EmbeddedReplica(ReplicaSettings settings, Environment environment) {
     this.settings = settings;
     this.environment = environment;
-    memory = new MemoryBudget(settings.engine().memoryBytes());
+    // The start raises the limit if the cluster allows only one engine.
+    memory = new MemoryBudget(settings.engine().memoryBytes() / settings.engineCount());
     var dispatcher = new CallbackDispatcher();
     callbackExecutor = new CallbackExecutor(settings.callbackExecutor(), dispatcher);
     resultCallbacks = new ResultCallbacks(dispatcher);
@@ -86,8 +88,7 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
   @Override
   public boolean isOverloaded() {
     RunningReplica replica = running;
-    return replica != null
-        && (replica.submissions.isOverloaded() || replica.engine.arePeersOverloaded());
+    return replica != null && replica.isOverloaded();
   }
 
   @Override
@@ -250,17 +251,19 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
 
   @Override
   public CompletableFuture<SortedMap<String, Long>> getMetrics() {
-    return inspect(replica -> replica.metrics.getValues());
+    return inspectEngines(RunningEngine::readMetrics).thenApply(Diagnostics::combineMetrics);
   }
 
   @Override
   public CompletableFuture<List<Handoff>> getRecentHandoffs() {
-    return inspect(replica -> Diagnostics.convertHandoffs(replica.engine.getRecentHandoffs()));
+    return inspectEngines(engine -> engine.inspect(LogEngine::getRecentHandoffs))
+        .thenApply(Diagnostics::combineHandoffs);
   }
 
   @Override
   public CompletableFuture<Map<String, Long>> getBusiestKeys() {
-    return inspect(replica -> replica.engine.getBusiestKeys());
+    return inspectEngines(engine -> engine.inspect(LogEngine::getBusiestKeys))
+        .thenApply(Diagnostics::combineBusiestKeys);
   }
 
   @Override
@@ -347,16 +350,71 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
 
   private void enqueue(
       Request[] requests, Duration timeout, Executor executor, ResponseBatcher.Receiver receiver) {
-    var submission = new Submission(requests, limitTimeout(timeout).toNanos(), executor, receiver);
+    long timeoutNanos = limitTimeout(timeout).toNanos();
     RunningReplica replica = running;
     if (replica == null) {
-      submission.refuseAsNotRunning(resultCallbacks);
+      new Submission(requests, timeoutNanos, executor, receiver)
+          .refuseAsNotRunning(resultCallbacks);
+    } else if (replica.engines.size() == 1 || requests.length == 1) {
+      replica
+          .engines
+          .get(replica.engine.selectEngine(requests[0].getKey()))
+          .getSubmissions()
+          .submit(new Submission(requests, timeoutNanos, executor, receiver));
     } else {
-      replica.submissions.submit(submission);
+      enqueueByEngine(replica, requests, timeoutNanos, executor, receiver);
     }
   }
 
-  <T> CompletableFuture<T> inspect(Function<RunningReplica, T> reader) {
+  private static void enqueueByEngine(
+      RunningReplica replica,
+      Request[] requests,
+      long timeoutNanos,
+      Executor executor,
+      ResponseBatcher.Receiver receiver) {
+    int[] engineIndexes = new int[requests.length];
+    int[] counts = new int[replica.engines.size()];
+    for (int index = 0; index < requests.length; index++) {
+      engineIndexes[index] = replica.engine.selectEngine(requests[index].getKey());
+      counts[engineIndexes[index]]++;
+    }
+    for (int engineIndex = 0; engineIndex < counts.length; engineIndex++) {
+      Request[] selected = new Request[counts[engineIndex]];
+      int[] originalIndexes = new int[selected.length];
+      for (int index = 0, count = 0; count < selected.length; index++) {
+        if (engineIndexes[index] == engineIndex) {
+          originalIndexes[count] = index;
+          selected[count++] = requests[index];
+        }
+      }
+      if (selected.length > 0) {
+        replica
+            .engines
+            .get(engineIndex)
+            .getSubmissions()
+            .submit(
+                new Submission(
+                    selected,
+                    timeoutNanos,
+                    executor,
+                    (index, response) -> receiver.onResponse(originalIndexes[index], response)));
+      }
+    }
+  }
+
+  List<RunningEngine> getEngines() {
+    return getStarted().engines;
+  }
+
+  private <T> CompletableFuture<List<T>> inspectEngines(
+      Function<RunningEngine, CompletableFuture<T>> reader) {
+    RunningReplica replica = running;
+    return replica == null
+        ? CompletableFuture.failedFuture(createNotStartedException())
+        : replica.inspectEngines(reader);
+  }
+
+  private <T> CompletableFuture<T> inspect(Function<RunningReplica, T> reader) {
     RunningReplica replica = running;
     return replica == null
         ? CompletableFuture.failedFuture(createNotStartedException())

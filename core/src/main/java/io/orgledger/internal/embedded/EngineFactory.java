@@ -4,8 +4,8 @@ import io.orgledger.api.Application;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.engine.EngineAssembler;
 import io.orgledger.internal.engine.EngineSettings;
-import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.execution.ApplicationRunner;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
@@ -27,27 +27,26 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** Assembles a replica's protocol on its adapters, in production and in simulations alike. */
+/**
+ * Assembles one engine on its adapters, and a replica's membership on those of its primary engine,
+ * in production and in simulations alike.
+ */
 public final class EngineFactory {
   private final Scheduler scheduler;
   private final StoreHealth store;
   private final ObjectStore unmonitoredStore;
-  private final Network network;
+
   private final MemberReleases releases = new MemberReleases();
   private final Metrics metrics;
   private final InvocationInterceptor interceptor;
   private final TimeSource timeSource;
 
   public EngineFactory(
-      Scheduler scheduler,
-      ObjectStore store,
-      Network network,
-      Metrics metrics,
-      Duration maxClockSkew) {
+      Scheduler scheduler, ObjectStore store, Metrics metrics, Duration maxClockSkew) {
     this.scheduler = scheduler;
     this.store = new StoreHealth(store, scheduler);
     unmonitoredStore = store;
-    this.network = new FeatureLevelNetwork(network, store, releases);
+
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);
     interceptor = InvocationInterceptor.create(scheduler, store, metrics);
@@ -59,6 +58,10 @@ public final class EngineFactory {
                 () -> store.get(GetRequest.of(ObjectNames.CLOCK), unused -> {})));
   }
 
+  Metrics getMetrics() {
+    return metrics;
+  }
+
   TimeSource getTimeSource() {
     return timeSource;
   }
@@ -68,9 +71,15 @@ public final class EngineFactory {
     return interceptor;
   }
 
-  public MembershipLifecycle createMembership(MembershipSettings settings) {
+  public MembershipLifecycle createMembership(Network network, MembershipSettings settings) {
     releases.setOwnSettings(settings);
-    return new GossipMembership(scheduler, network, store, timeSource, metrics, settings);
+    return new GossipMembership(
+        scheduler,
+        new FeatureLevelNetwork(network, unmonitoredStore, releases),
+        store,
+        timeSource,
+        metrics,
+        settings);
   }
 
   /** Returns the monitor of the members of {@code view}, which the caller starts. */
@@ -80,10 +89,12 @@ public final class EngineFactory {
   }
 
   /**
-   * Returns a node that runs {@code application}. Each outbox gets one of {@code handlerExecutors}.
+   * Returns the assembler of an engine that runs {@code application}. Each outbox gets one of
+   * {@code handlerExecutors}. See {@link EngineAssembler} for the other executors.
    */
-  public ReplicaNode createNode(
-      MembershipLifecycle membership,
+  public EngineAssembler createAssembler(
+      Executor executor,
+      Executor urgentExecutor,
       Application application,
       Supplier<Executor> handlerExecutors,
       ExecutionSettings execution,
@@ -99,7 +110,7 @@ public final class EngineFactory {
             timeSource,
             memory,
             execution.withFeatureLevel(store::getFeatureLevel));
-    return new ReplicaNode(
-        scheduler, store, timeSource, membership, runner, metrics, settings, memory);
+    return new EngineAssembler(
+        scheduler, executor, urgentExecutor, store, timeSource, runner, metrics, settings, memory);
   }
 }

@@ -8,6 +8,7 @@ import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.ObjectStore;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -16,6 +17,9 @@ import java.util.function.Supplier;
 public interface Environment {
   EventLoop createLoop(Consumer<Throwable> onFatalError);
 
+  /** The clock and the store client of one engine. */
+  record EngineAdapters(Scheduler scheduler, ObjectStore store) {}
+
   /** Opens the adapters. Blocks, and runs before the first event of {@code loop}. */
   Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory);
 
@@ -23,6 +27,7 @@ public interface Environment {
    * Open adapters.
    *
    * @param openSeparateStore returns the first shard for another loop, without a request
+   * @param openSecondaryAdapters returns those of a secondary engine, without a request
    * @param clusterRecord returns the {@code cluster} object as it was last read
    * @param hasImportMarkers false if an earlier release created the cluster
    * @param address the host:port that peers connect to
@@ -33,6 +38,7 @@ public interface Environment {
       Scheduler scheduler,
       ObjectStore store,
       Function<EventLoop, ObjectStore> openSeparateStore,
+      BiFunction<EventLoop, Metrics, EngineAdapters> openSecondaryAdapters,
       String clusterId,
       Supplier<ClusterRecord> clusterRecord,
       boolean hasImportMarkers,

@@ -81,6 +81,8 @@ public final class InMemoryEnvironment implements Environment {
         new OffsetScheduler(loop),
         openStore(loop),
         this::openStore,
+        (otherLoop, otherMetrics) ->
+            new EngineAdapters(new OffsetScheduler(otherLoop), openStore(otherLoop)),
         CLUSTER_ID,
         ClusterRecord::getDefaultInstance,
         /* hasImportMarkers= */ true,

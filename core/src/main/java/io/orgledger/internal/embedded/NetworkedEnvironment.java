@@ -115,6 +115,8 @@ public final class NetworkedEnvironment implements Environment {
         loop,
         bucket.getStore(),
         bucket::openFirstShard,
+        (otherLoop, otherMetrics) ->
+            new EngineAdapters(otherLoop, bucket.openStore(otherLoop, otherMetrics)),
         bucket.getClusterId(),
         peerKeys::getClusterRecord,
         bucket.getRecord().getImportsMarked(),

@@ -14,7 +14,6 @@ import io.orgledger.internal.quarantine.Invocation;
 import io.orgledger.internal.quarantine.QuarantineObject;
 import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.store.ObjectStore;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +40,7 @@ final class QuarantineRecorder {
   private final QuarantineTable table;
   private final Function<EventLoop, ObjectStore> storeOpener;
   private final Executor executor = Callbacks.createPool();
-  private final long processId = new SecureRandom().nextLong() | 1;
+  private final long processId;
 
   /** The keys on which this process may have a trial. */
   private final Set<String> trialKeys = ConcurrentHashMap.newKeySet();
@@ -50,10 +49,12 @@ final class QuarantineRecorder {
 
   QuarantineRecorder(
       String replicaName,
+      long processId,
       Executor protocolExecutor,
       QuarantineTable table,
       Function<EventLoop, ObjectStore> storeOpener) {
     this.replicaName = replicaName;
+    this.processId = processId;
     this.protocolExecutor = protocolExecutor;
     this.table = table;
     this.storeOpener = storeOpener;

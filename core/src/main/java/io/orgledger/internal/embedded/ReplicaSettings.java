@@ -29,5 +29,6 @@ public record ReplicaSettings(
     Duration maxClockSkew,
     boolean holdsFeatureLevel,
     Duration featureLevelRiseDelay,
+    int engineCount,
     ExecutionSettings execution,
     EngineSettings engine) {}

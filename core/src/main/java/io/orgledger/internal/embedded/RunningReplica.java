@@ -14,38 +14,47 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
+import io.orgledger.internal.engine.EngineAssembler;
+import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.engine.ReplicaProtocol;
+import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
-import io.orgledger.internal.loop.PendingFutures;
 import io.orgledger.internal.loop.ResultCallbacks;
+import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.transfer.DueIndexClient;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An engine with its thread and adapters. It goes from starting to ready to draining, and from any
- * of those to stopped: by {@link #close}, by the engine's fatal error, or by an exception on the
- * protocol thread.
+ * A node with the threads and adapters of its engines. It goes from starting to ready to draining,
+ * and from any of those to stopped: by {@link #close}, by the node's fatal error, or by an
+ * exception on an engine's thread.
  */
-final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listener {
+final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
 
   /** How long the protocol thread may take to stop. */
@@ -62,7 +71,10 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
   final Environment.Adapters adapters;
   final ReplicaNode engine;
   final FeatureLevelMonitor featureLevels;
-  final SubmissionQueue submissions;
+
+  /** The first is the primary engine, whose thread is the protocol thread of the node. */
+  final List<RunningEngine> engines = new ArrayList<>();
+
   private final PausedImportMonitor pausedImports;
   final StoreReader storeReader;
 
@@ -70,15 +82,15 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
   private final Executor callbackExecutor;
   private final EventLoop loop;
   private final StoreWorker storeWorker;
-  private final QuarantineRecorder quarantine;
-  private final Watchdog watchdog;
+  private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
   final TimeSource timeSource;
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-  private final PendingFutures inspections;
+
   private volatile @Nullable String engineUnreadyReason = "it is starting";
   private volatile boolean draining;
+  private final AtomicBoolean hasFailed = new AtomicBoolean();
 
   // Confined to the protocol thread.
 
@@ -94,8 +106,8 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
       CompletableFuture<Void> closeRequest) {
     this.settings = settings;
     this.callbackExecutor = callbackExecutor;
-    inspections = new PendingFutures(callbackExecutor);
-    loop = environment.createLoop(error -> fail("internal error: " + error, error));
+    loop = environment.createLoop(this::failOnException);
+    loops.add(loop);
     InvocationInterceptor interceptor;
     try {
       adapters =
@@ -103,43 +115,40 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
               .waitForAdapters(settings, closeRequest);
       var factory =
           new EngineFactory(
-              adapters.scheduler(),
-              adapters.store(),
-              adapters.network(),
-              metrics,
-              settings.maxClockSkew());
+              adapters.scheduler(), adapters.store(), metrics, settings.maxClockSkew());
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
               .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos())
               .withWeight(settings.weight())
               .withStallTolerance(settings.stallTolerance().toNanos())
               .withFeatureLevelHeld(settings.holdsFeatureLevel());
-      LongSupplier firstRound = () -> adapters.clusterRecord().get().getFirstRound();
+      List<EngineFactory> factories = new ArrayList<>(List.of(factory));
+      int engineCount =
+          adapters.store().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)
+              ? settings.engineCount()
+              : 1;
+      while (factories.size() < engineCount) {
+        factories.add(createSecondaryFactory());
+      }
       engine =
-          factory.createNode(
-              factory.createMembership(membership),
-              settings.application(),
-              () -> settings.callbackExecutor() == null ? Callbacks.createPool() : callbackExecutor,
-              settings.execution().withClusterRecord(adapters.clusterRecord()),
-              settings.engine(),
-              memory);
-      engine.setFirstRound(firstRound);
+          createNode(
+              factory.createMembership(adapters.network(), membership),
+              factories,
+              memory,
+              resultCallbacks);
+      engine.setFirstRound(() -> adapters.clusterRecord().get().getFirstRound());
+
+      metrics.setGauge("engines", () -> engineCount);
       featureLevels =
           factory.createFeatureLevelMonitor(engine::getView, settings.featureLevelRiseDelay());
       interceptor = factory.getInterceptor();
       timeSource = factory.getTimeSource();
-      quarantine =
-          new QuarantineRecorder(
-              settings.name(), loop, interceptor.quarantine(), adapters.openSeparateStore());
-      long commandTimeoutNanos = settings.commandTimeout().toNanos();
-      var runs = new InvocationSupervisor(interceptor.guard(), quarantine, commandTimeoutNanos);
-      watchdog = new Watchdog(loop, runs, commandTimeoutNanos, metrics, this);
       pausedImports = new PausedImportMonitor(metrics);
     } catch (RuntimeException e) {
-      loop.close();
+      closeLoops();
       throw e;
     }
-    submissions = new SubmissionQueue(loop, engine, resultCallbacks, memory);
+
     storeWorker =
         new StoreWorker(
             adapters.scheduler(),
@@ -154,11 +163,91 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
             () -> timeSource.readTime().earliestMillis());
   }
 
-  /** Blocks until the engine serves. */
-  void start(Duration timeout) {
-    loop.execute(watchdog::start);
+  /** The thread also does the engine's store requests, which saves two wake-ups for each. */
+  private EngineFactory createSecondaryFactory() {
+    var engineLoop = new EventLoop(this::failOnException, /* separateIoThreads= */ false);
+    loops.add(engineLoop);
+    var engineMetrics = new Metrics();
+    Environment.EngineAdapters opened =
+        adapters.openSecondaryAdapters().apply(engineLoop, engineMetrics);
+    return new EngineFactory(
+        opened.scheduler(), opened.store(), engineMetrics, settings.maxClockSkew());
+  }
 
-    loop.execute(() -> quarantine.loadTable(this::startEngine));
+  /** The primary engine shares {@code primaryMemory} with the peer port and the HTTP server. */
+  private ReplicaNode createNode(
+      MembershipLifecycle membership,
+      List<EngineFactory> factories,
+      MemoryBudget primaryMemory,
+      ResultCallbacks resultCallbacks) {
+    EngineSettings limits = settings.engine().divideLimits(factories.size());
+    ExecutionSettings execution =
+        settings
+            .execution()
+            .divideLimits(factories.size())
+            .withClusterRecord(adapters.clusterRecord());
+    primaryMemory.raiseLimit(limits.memoryBytes());
+    List<MemoryBudget> budgets = new ArrayList<>();
+    List<EngineAssembler> assemblers = new ArrayList<>();
+    for (int index = 0; index < factories.size(); index++) {
+      budgets.add(index == 0 ? primaryMemory : new MemoryBudget(limits.memoryBytes()));
+      assemblers.add(
+          factories
+              .get(index)
+              .createAssembler(
+                  loops.get(index),
+                  loops.get(index)::executeUrgently,
+                  settings.application(),
+                  () ->
+                      settings.callbackExecutor() == null
+                          ? Callbacks.createPool()
+                          : callbackExecutor,
+                  execution,
+                  limits,
+                  budgets.get(index)));
+    }
+    var node = new ReplicaNode(membership, assemblers);
+    addEngines(node, factories, budgets, resultCallbacks);
+    return node;
+  }
+
+  private void addEngines(
+      ReplicaNode node,
+      List<EngineFactory> factories,
+      List<MemoryBudget> budgets,
+      ResultCallbacks resultCallbacks) {
+    long processId = new SecureRandom().nextLong() | 1;
+    for (int index = 0; index < factories.size(); index++) {
+      InvocationInterceptor interceptor = factories.get(index).getInterceptor();
+      EventLoop engineLoop = loops.get(index);
+      var quarantine =
+          new QuarantineRecorder(
+              settings.name(),
+              processId,
+              engineLoop,
+              interceptor.quarantine(),
+              adapters.openSeparateStore());
+      engines.add(
+          new RunningEngine(
+              settings,
+              engineLoop,
+              factories.get(index).getMetrics(),
+              budgets.get(index),
+              node.getEngine(index),
+              interceptor.guard(),
+              quarantine,
+              callbackExecutor,
+              resultCallbacks,
+              this));
+    }
+  }
+
+  /** Blocks until the engines serve. */
+  void start(Duration timeout) {
+    var unused =
+        CompletableFuture.allOf(
+                engines.stream().map(RunningEngine::start).toArray(CompletableFuture[]::new))
+            .thenRun(() -> loop.execute(this::startEngine));
     if (!waitUntilDone(started, timeout)) {
       throw new OrgledgerException(
           Reason.TIMEOUT,
@@ -202,7 +291,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
     if (stopped.isDone()) {
       return "it has stopped";
     }
-    String stallReason = watchdog.findStallReason();
+    String stallReason = findStallReason();
     if (stallReason != null) {
       return stallReason;
     }
@@ -210,7 +299,25 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
   }
 
   boolean isStalled() {
-    return watchdog.findStallReason() != null;
+    return engines.get(0).findStallReason() != null;
+  }
+
+  private @Nullable String findStallReason() {
+    return engines.stream()
+        .map(RunningEngine::findStallReason)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether some engine would let a new request wait too long. Any thread. */
+  boolean isOverloaded() {
+    for (int index = 0; index < engines.size(); index++) {
+      if (engines.get(index).getSubmissions().isOverloaded()) {
+        return true;
+      }
+    }
+    return engine.arePeersOverloaded();
   }
 
   void handOffKeys(Duration timeout) {
@@ -229,7 +336,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
     if (!waitForDrainStep(drained, timeout)) {
       LOG.warn("replica {} did not drain within {}", settings.name(), timeout);
     }
-    quarantine.passAllTrials();
+    engines.forEach(running -> running.getQuarantine().passAllTrials());
   }
 
   /** Stops without a drain, which the other replicas see as a crash. */
@@ -237,29 +344,42 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
     checkNotOnProtocolThread();
     try {
       if (!loop.isStopped() && !stopped.isDone()) {
-        loop.execute(() -> stop(createStoppedException()));
+        OrgledgerException cause = createStoppedException();
+        var unused =
+            CompletableFuture.allOf(
+                    engines.stream()
+                        .skip(1)
+                        .map(running -> running.stopOnOwnThread(cause))
+                        .toArray(CompletableFuture[]::new))
+                .thenRun(() -> loop.execute(() -> stop(cause)));
         // Not interruptible, since closing the loop first would leave requests unanswered.
         stopped.copy().completeOnTimeout(null, GRACE_PERIOD.toNanos(), NANOSECONDS).join();
         if (stopped.isDone()) {
           adapters.closeNetwork().run();
         } else {
-          stop(createStoppedException());
+          stop(cause);
         }
       }
     } finally {
-      loop.close();
+      closeLoops();
     }
+  }
+
+  private void closeLoops() {
+    loops.forEach(EventLoop::close);
   }
 
   /** Reads protocol state on the protocol thread. The future fails if the replica has stopped. */
   <T> CompletableFuture<T> inspect(Supplier<T> reader) {
-    CompletableFuture<T> future = inspections.createFuture();
-    loop.execute(
-        () -> {
-          T value = reader.get();
-          inspections.finish(future, () -> future.complete(value));
-        });
-    return future;
+    return engines.get(0).inspect(unused -> reader.get());
+  }
+
+  /** Returns the result of {@code reader} for each engine. */
+  <T> CompletableFuture<List<T>> inspectEngines(
+      Function<RunningEngine, CompletableFuture<T>> reader) {
+    List<CompletableFuture<T>> results = engines.stream().map(reader).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
   }
 
   @Override
@@ -274,14 +394,8 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
   }
 
   @Override
-  public void onStall() {
-    submissions.expireRequests();
-    String reason = watchdog.findStallReason();
-    if (reason != null) {
-      var timeout =
-          new OrgledgerException(
-              Reason.TIMEOUT, "replica " + settings.name() + ": " + reason, null);
-      inspections.failPending(timeout);
+  public void onStall(OrgledgerException timeout) {
+    if (isStalled()) {
       storeWorker.failPending(timeout);
     }
   }
@@ -301,7 +415,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
 
   @Override
   public void onKeyLost(String key, long round) {
-    quarantine.passTrials(key);
+    engines.forEach(running -> running.getQuarantine().passTrials(key));
     notifyListeners(listener -> listener.onKeyLost(key, round));
   }
 
@@ -325,8 +439,12 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
     }
   }
 
+  private void failOnException(Throwable error) {
+    fail("internal error: " + error, error);
+  }
+
   private void fail(String reason, @Nullable Throwable cause) {
-    if (stopped.isDone()) {
+    if (stopped.isDone() || hasFailed.getAndSet(true)) {
       return;
     }
     var exception =
@@ -335,11 +453,11 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
     boolean wasStarted = started.isDone();
     stop(exception);
     // Closing the port lets the peers seal this replica's log without waiting for a timeout.
-    if (loop.isProtocolThread()) {
-      loop.close();
+    if (isOnEngineThread()) {
+      closeLoops();
     } else {
       // The handler must not wait for the blocked protocol thread.
-      Callbacks.createPool().execute(loop::close);
+      Callbacks.createPool().execute(this::closeLoops);
     }
     if (wasStarted) {
       LOG.error("replica {} stopped: {}", settings.name(), reason, cause);
@@ -351,13 +469,9 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
   }
 
   private void stop(OrgledgerException cause) {
-    if (loop.isProtocolThread()) {
-      submissions.stop();
-    } else {
-      submissions.abandonRequests();
-    }
+    engines.forEach(running -> running.stop(cause));
     storeWorker.stop(cause);
-    inspections.stop(cause);
+
     stopped.complete(null);
     started.completeExceptionally(cause);
     drained.complete(null);
@@ -368,8 +482,12 @@ final class RunningReplica implements ReplicaProtocol.Listener, Watchdog.Listene
         Reason.STOPPED, "replica " + settings.name() + " has stopped", null);
   }
 
+  private boolean isOnEngineThread() {
+    return loops.stream().anyMatch(EventLoop::isProtocolThread);
+  }
+
   private void checkNotOnProtocolThread() {
-    if (loop.isProtocolThread()) {
+    if (isOnEngineThread()) {
       throw new IllegalStateException(
           "drain and close block, and cannot run on the protocol thread");
     }

@@ -3,8 +3,8 @@ package io.orgledger.internal.embedded;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
-import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.execution.Submitter;
 import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -46,7 +46,7 @@ final class SubmissionQueue {
       createUnavailable(ErrorCodes.TIMEOUT, STALLED_WRITE.getErrorMessage());
 
   private final Executor loop;
-  private final ReplicaProtocol engine;
+  private final Submitter engine;
   private final ResultCallbacks callbacks;
   private final ResponseBatcher responses;
   private final Runnable startQueued = this::startQueued;
@@ -142,8 +142,7 @@ final class SubmissionQueue {
     }
   }
 
-  SubmissionQueue(
-      Executor loop, ReplicaProtocol engine, ResultCallbacks callbacks, MemoryBudget memory) {
+  SubmissionQueue(Executor loop, Submitter engine, ResultCallbacks callbacks, MemoryBudget memory) {
     this.loop = loop;
     this.engine = engine;
     this.callbacks = callbacks;

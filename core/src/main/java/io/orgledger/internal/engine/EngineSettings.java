@@ -29,6 +29,16 @@ public record EngineSettings(
     this(log, ownership, state, MemoryBudget.getLimitForHeap(512L << 20));
   }
 
+  /** Returns the settings of each of {@code engineCount} engines that share these limits. */
+  public EngineSettings divideLimits(int engineCount) {
+    return new EngineSettings(
+        log,
+        ownership.divideLimits(engineCount),
+        state.withCacheBytes(state.cacheBytes() / engineCount),
+        memoryBytes / engineCount,
+        history);
+  }
+
   public EngineSettings withHistory(HistorySettings settings) {
     return new EngineSettings(log, ownership, state, memoryBytes, settings);
   }

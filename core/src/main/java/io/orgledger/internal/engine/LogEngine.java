@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.history.ArchiveMaintainer;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.key.RoundHistory;
@@ -15,9 +16,16 @@ import io.orgledger.internal.log.FencedUploadStore;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.log.ReadBarrier;
 import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.HandoffEvent;
+import io.orgledger.internal.proto.OwnershipMessage;
+import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Reachability;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
@@ -25,13 +33,18 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.store.StoreScheduler.Priority;
+import io.orgledger.internal.stream.StreamHostInbox;
+import io.orgledger.internal.stream.StreamHostService;
+import io.orgledger.internal.stream.StreamPeers;
 import io.orgledger.internal.stream.StreamService;
+import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.transfer.TransferCoordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +52,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One log at a time, with its keys, their router and their memory budget. Its {@link ReplicaNode}
- * opens and closes each log, and supplies what the engines of a process would share: membership,
- * the store and the commit stream.
+ * One log at a time, with its keys, their router, their store requests and their memory budget. Its
+ * {@link ReplicaNode} opens and closes each log, and supplies membership. The primary engine also
+ * has the stream writers of the process. Confined to its own thread.
  */
-final class LogEngine {
+public final class LogEngine {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogEngine.class);
 
   private final Scheduler scheduler;
@@ -58,11 +71,16 @@ final class LogEngine {
   private final KeyTable.Factory keyTables;
   private final BiFunction<LogWriter, KeyTable, TransferCoordinator> moverFactory;
   private final StoreScheduler stores;
+  private final StoreHealth store;
+  private final StreamHostInbox streamHosts;
   private final StreamService streams;
+  private final OperationRunner runner;
+  private final Poller poller;
   private final Metrics metrics;
   private final MemoryBudget memory;
   private @Nullable OpenLog current;
   private Reachability reachability = Reachability.getDefaultInstance();
+  private View previousView = View.EMPTY;
   private LongSupplier firstRound = () -> 0;
 
   /** The end of the handoffs, or null unless the engine drains. */
@@ -75,11 +93,9 @@ final class LogEngine {
 
   /** Everything that an engine reports to its node. */
   interface Listener {
-    /** The new log is open, and is about to take keys. */
-    void onServing();
 
     /** The log was sealed by another replica, and the engine has closed it. */
-    void onFenced();
+    void onFenced(long logId);
 
     /** The log cannot continue, and must be sealed. */
     void onLogFailed(String cause);
@@ -91,29 +107,55 @@ final class LogEngine {
     void onKeyLost(String key, long round);
   }
 
-  /** Creates an engine without a log; {@code stores} schedules requests to {@code uploads}. */
+  private record MembershipPeers(Membership membership) implements StreamPeers {
+    @Override
+    public View getView() {
+      return membership.getView();
+    }
+
+    @Override
+    public boolean isSuspected(long logId) {
+      return membership.isSuspected(logId);
+    }
+
+    @Override
+    public void sendMessage(long logId, StreamMessage.Builder message) {
+      membership.send(logId, OwnershipMessage.newBuilder().setStream(message).build());
+    }
+  }
+
+  /** Creates an engine without a log. */
   LogEngine(
       Scheduler scheduler,
       StoreHealth store,
-      FencedUploadStore uploads,
-      StoreScheduler stores,
-      StreamService streams,
       TimeSource timeSource,
-      Membership membership,
       OperationRunner runner,
       Metrics metrics,
       EngineSettings settings,
       MemoryBudget memory,
+      boolean isPrimary,
+      Membership membership,
       Listener listener) {
-    this.scheduler = scheduler;
-    this.timeSource = timeSource;
-    this.stores = stores;
-    this.streams = streams;
     this.membership = membership;
+    this.listener = listener;
+    this.scheduler = scheduler;
+    this.store = store;
+    this.timeSource = timeSource;
     this.settings = settings;
     this.metrics = metrics;
     this.memory = memory;
-    this.listener = listener;
+    this.runner = runner;
+    metrics.setMemoryBudget(memory);
+    poller = new Poller(scheduler, () -> stopped);
+    var uploads = new FencedUploadStore(store, scheduler, this::findReadBarrier);
+    stores = new StoreScheduler(uploads, store, scheduler, metrics);
+    var peers = new MembershipPeers(membership);
+    StreamSettings streamSettings = settings.log().stream();
+    streamHosts =
+        isPrimary
+            ? new StreamHostService(scheduler, stores, peers, streamSettings, memory, metrics)
+            : StreamHostInbox.NONE;
+    streams = new StreamService(scheduler, stores, peers, streamSettings, streamHosts, metrics);
     BooleanSupplier isRunning = () -> !stopped;
     router = new Router(scheduler, membership, store::getFeatureLevel, memory, metrics);
     stateStore =
@@ -165,6 +207,7 @@ final class LogEngine {
   }
 
   void start() {
+    metrics.startProblemPolling(scheduler);
     stateStore.getClock().startPolling(settings.ownership().checkpointPeriodNanos());
   }
 
@@ -188,15 +231,7 @@ final class LogEngine {
     KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
     TransferCoordinator mover = moverFactory.apply(writer, keys);
     current = new OpenLog(writer, keys, mover);
-    Runnable onSaved =
-        () -> {
-          onOpen.run();
-          if (current != null && current.mover() == mover) {
-            startServing(mover);
-            startArchiveMaintenance(writer);
-          }
-        };
-    writer.getChanges().start(() -> writer.commitRoot(onSaved));
+    writer.getChanges().start(() -> writer.commitRoot(onOpen));
   }
 
   private void startArchiveMaintenance(LogWriter writer) {
@@ -235,10 +270,6 @@ final class LogEngine {
     return serving;
   }
 
-  boolean hasLog() {
-    return current != null;
-  }
-
   /** Runs {@code onSaved} after the next accepted root put, and never without an open log. */
   void commitRoot(Runnable onSaved) {
     if (current != null) {
@@ -250,7 +281,18 @@ final class LogEngine {
     return current == null ? 0 : current.writer().getCommitStallNanos();
   }
 
-  @Nullable ReadBarrier findReadBarrier() {
+  /** Returns null unless the store has failed a put of the root in flight. */
+  @Nullable FailedCommit findFailedCommit() {
+    long stallNanos = getCommitStallNanos();
+    if (current == null || stallNanos == 0) {
+      return null;
+    }
+    String rootName = ObjectNames.getRootName(current.writer().getLogId());
+    String failure = store.findPutFailure(rootName, scheduler.getNanos() - stallNanos);
+    return failure == null ? null : new FailedCommit(rootName, failure);
+  }
+
+  private @Nullable ReadBarrier findReadBarrier() {
     return current == null ? null : current.writer().getReadBarrier();
   }
 
@@ -269,11 +311,30 @@ final class LogEngine {
     }
   }
 
-  boolean isDrained() {
-    return current == null || current.mover().isDrained();
+  void waitForHandoffs(long timeoutNanos, Runnable onDone) {
+    poller.waitUntil(() -> current == null || current.mover().isDrained(), timeoutNanos, onDone);
+  }
+
+  /** See {@link EngineShutdown}. */
+  void finishRequests(long timeoutNanos, long closingNanos, Runnable onDone) {
+    Consumer<Runnable> commitIfOpen =
+        onSaved -> {
+          if (current == null) {
+            onSaved.run();
+          } else {
+            commitRoot(onSaved);
+          }
+        };
+    new EngineShutdown(
+            scheduler, poller, router, runner.getDeliveries(), commitIfOpen, timeoutNanos, onDone)
+        .start(closingNanos);
   }
 
   void onViewChanged() {
+    if (membership.getView().hasFailureSince(previousView)) {
+      runner.getQuarantine().onMemberFailed();
+    }
+    previousView = membership.getView();
     if (current != null) {
       Member self = membership.getView().findMember(current.mover().getLogId());
       if (self != null && !self.isLive()) {
@@ -285,13 +346,50 @@ final class LogEngine {
     router.onViewChanged();
   }
 
-  /** Returns the entry point of requests and of the peers' messages, which outlives each log. */
-  Router getRouter() {
-    return router;
+  /** See {@link ReplicaProtocol#submit}. */
+  public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    router.submit(request, timeoutNanos, callback);
+  }
+
+  void receivePrefetchHint(PrefetchHint hint) {
+    router.receivePrefetchHint(hint);
+  }
+
+  void onMessage(long senderLogId, OwnershipMessage message) {
+    if (!message.hasStream()) {
+      router.onMessage(senderLogId, message);
+    } else if (StreamHostInbox.isRecipient(message.getStream())) {
+      streamHosts.onMessage(senderLogId, message.getStream());
+    } else {
+      streams.onMessage(message.getStream());
+    }
+  }
+
+  void onMessagesLost(long logId) {
+    streams.onMessagesLost(logId);
+    router.onMessagesLost(logId);
+  }
+
+  StreamService getStreams() {
+    return streams;
+  }
+
+  boolean hasReceivedRequest() {
+    return router.hasAdmittedCall();
+  }
+
+  /** Returns whether most forwards would wait too long for their peers. Any thread. */
+  public boolean arePeersOverloaded() {
+    return router.arePeersOverloaded();
+  }
+
+  /** See {@link OperationRunner.Deliveries#listKeysAwaitingHandler}. */
+  public List<String> listKeysAwaitingHandler() {
+    return runner.getDeliveries().listKeysAwaitingHandler();
   }
 
   /** See {@link KeyTable#flushIds}. */
-  Supplier<List<String>> flushIds() {
+  public Supplier<List<String>> flushIds() {
     return current == null ? List::of : current.keys().flushIds();
   }
 
@@ -299,22 +397,35 @@ final class LogEngine {
     return current == null ? List.of() : current.mover().getCompletedJoinerLogIds();
   }
 
-  List<HandoffEvent> getRecentHandoffs() {
+  /** Returns the latest takeovers, newest first. */
+  public List<HandoffEvent> getRecentHandoffs() {
     return history.getEvents();
   }
 
-  Map<String, Long> getBusiestKeys() {
+  /** Returns the request counts of the busiest held keys, highest first. */
+  public Map<String, Long> getBusiestKeys() {
     return current == null ? Map.of() : current.keys().getBusiestKeys();
   }
 
-  private void startServing(TransferCoordinator mover) {
+  /**
+   * Lets the open log take keys, unless it has been closed since the opening of {@code
+   * primaryLogId}.
+   */
+  void startServing(long primaryLogId) {
+    if (current == null || LogIds.getPrimaryId(current.writer().getLogId()) != primaryLogId) {
+      return;
+    }
+    LogWriter writer = current.writer();
+    TransferCoordinator mover = current.mover();
     serving = true;
-    listener.onServing();
+    // No change of the view reports a member that failed while this log was being opened.
+    runner.getQuarantine().onMemberFailed();
     if (drainDeadlineNanos != null) {
       mover.startDrain(drainDeadlineNanos - scheduler.getNanos());
     }
     mover.start();
     router.setLocalKeys(mover);
+    startArchiveMaintenance(writer);
   }
 
   private void discardLog() {
@@ -335,12 +446,13 @@ final class LogEngine {
 
   private void handleFence() {
     if (current != null) {
+      long logId = current.mover().getLogId();
       LOGGER.warn(
           "log {} is sealed: this replica is fenced, and discards its keys and unsaved writes",
-          ObjectNames.formatLogId(current.mover().getLogId()));
+          ObjectNames.formatLogId(logId));
       metrics.getCounter("fences_total").increment();
       discardLog();
-      listener.onFenced();
+      listener.onFenced(logId);
       router.setLocalKeys(null);
     }
   }

@@ -2,184 +2,115 @@ package io.orgledger.internal.engine;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.orgledger.internal.base.MemoryBudget;
-import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.execution.OperationRunner;
-import io.orgledger.internal.key.KeyTable;
-import io.orgledger.internal.log.FencedUploadStore;
-import io.orgledger.internal.log.ReadBarrier;
-import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.AttachmentId;
-import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Reachability;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Root;
-import io.orgledger.internal.proto.StreamMessage;
-import io.orgledger.internal.quarantine.QuarantineTable;
-import io.orgledger.internal.routing.Router;
 import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.store.StoreHealth;
-import io.orgledger.internal.store.StoreScheduler;
 import io.orgledger.internal.stream.SlotScan;
-import io.orgledger.internal.stream.StreamHostInbox;
-import io.orgledger.internal.stream.StreamHostService;
-import io.orgledger.internal.stream.StreamPeers;
-import io.orgledger.internal.stream.StreamService;
-import io.orgledger.internal.stream.StreamSettings;
-import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The protocol of one process. It owns what does not belong to one log: membership with its peer
- * transport, the store's health and request scheduler, and the commit stream. It opens a log in its
- * {@link LogEngine} when membership asks for one, and drains.
+ * The protocol of one process: its membership and its engines. It opens their logs when membership
+ * asks for that, and drains. It runs on the thread of the primary engine. See
+ * journal/decisions/structure/several-engines.md.
  *
  * <ul>
  *   <li>RUNNING to DRAINING: {@link #handOffKeys} or {@link #drain}.
  *   <li>DRAINING to LEAVING: the keys are handed off, the outbox attempts have ended and the
  *       requests are answered, or their time has passed.
- *   <li>LEAVING to STOPPED: the log is sealed, or its time has passed.
- *   <li>RUNNING, DRAINING or LEAVING to STOPPED: a fatal error.
+ *   <li>LEAVING to STOPPING: the logs are sealed, or their time has passed.
+ *   <li>RUNNING, DRAINING or LEAVING to STOPPING: a fatal error.
+ *   <li>STOPPING to STOPPED: all engines have answered their requests.
  * </ul>
  */
 public final class ReplicaNode implements ReplicaProtocol {
-  private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
-
-  /** The end of a drain's timeout, which is for the last requests, the last commit and the seal. */
-  private static final long MAX_CLOSING_NANOS = MILLISECONDS.toNanos(2000);
-
-  private static final long IDLE_NANOS = MILLISECONDS.toNanos(100);
-
   private enum State {
     RUNNING,
     DRAINING,
     LEAVING,
+    STOPPING,
     STOPPED;
 
     boolean mayPrecede(State next) {
-      return next.ordinal() == ordinal() + 1 || (next == STOPPED && this != STOPPED);
+      return next.ordinal() == ordinal() + 1 || (next == STOPPING && compareTo(STOPPING) < 0);
     }
   }
 
   private final Scheduler scheduler;
   private final MembershipLifecycle membership;
-  private final StreamHostInbox streamHosts;
-  private final StreamService streams;
-  private final LogEngine engine;
-  private final Router router;
-  private final OperationRunner.Deliveries deliveries;
-  private final QuarantineTable quarantine;
-  private final Metrics metrics;
+  private final EngineGroup engines;
+  private final LogEngine primary;
+  private final @Nullable KeyEventSequencer keyEvents;
   private final List<Runnable> stopCallbacks = new ArrayList<>();
+
   private @Nullable Listener listener;
-  private View previousView = View.EMPTY;
   private State state = State.RUNNING;
   private long stopDeadlineNanos;
   private boolean hasServed;
 
-  private record MembershipPeers(Membership membership) implements StreamPeers {
-    @Override
-    public View getView() {
-      return membership.getView();
-    }
-
-    @Override
-    public boolean isSuspected(long logId) {
-      return membership.isSuspected(logId);
-    }
-
-    @Override
-    public void sendMessage(long logId, StreamMessage.Builder message) {
-      membership.send(logId, OwnershipMessage.newBuilder().setStream(message).build());
-    }
-  }
-
-  /** Creates the node; {@code membership} uses the store directly, so a seal never waits. */
-  public ReplicaNode(
-      Scheduler scheduler,
-      StoreHealth store,
-      TimeSource timeSource,
-      MembershipLifecycle membership,
-      OperationRunner runner,
-      Metrics metrics,
-      EngineSettings settings,
-      MemoryBudget memory) {
-    this.scheduler = scheduler;
+  /**
+   * Creates a node with an engine for each of {@code assemblers}, the first of which is the
+   * primary. {@code membership} uses the store directly, so a seal never waits.
+   */
+  public ReplicaNode(MembershipLifecycle membership, List<EngineAssembler> assemblers) {
     this.membership = membership;
-    this.metrics = metrics;
-    deliveries = runner.getDeliveries();
-    quarantine = runner.getQuarantine();
-    metrics.setMemoryBudget(memory);
-    var uploads = new FencedUploadStore(store, scheduler, this::findReadBarrier);
-    var stores = new StoreScheduler(uploads, store, scheduler, metrics);
-    var peers = new MembershipPeers(membership);
-    StreamSettings streamSettings = settings.log().stream();
-    streamHosts = new StreamHostService(scheduler, stores, peers, streamSettings, memory, metrics);
-    streams = new StreamService(scheduler, stores, peers, streamSettings, streamHosts, metrics);
-    engine =
-        new LogEngine(
-            scheduler,
-            store,
-            uploads,
-            stores,
-            streams,
-            timeSource,
-            membership,
-            runner,
-            metrics,
-            settings,
-            memory,
-            new EngineListener());
-    router = engine.getRouter();
+    scheduler = assemblers.get(0).getScheduler();
+    engines = new EngineGroup(assemblers, membership, new EngineListener());
+    primary = engines.getEngine(0);
+    keyEvents = assemblers.size() == 1 ? null : new KeyEventSequencer();
   }
 
-  /** See {@link OperationRunner.Deliveries#listKeysAwaitingHandler}. */
-  public List<String> listKeysAwaitingHandler() {
-    return deliveries.listKeysAwaitingHandler();
+  /** Returns an engine, for calls on its own thread. Any thread. */
+  public LogEngine getEngine(int index) {
+    return engines.getEngine(index);
   }
 
-  /** See {@link KeyTable#flushIds}. */
-  public Supplier<List<String>> flushIds() {
-    return engine.flushIds();
+  /** Returns the index of the engine that routes the requests of {@code key}. Any thread. */
+  public int selectEngine(String key) {
+    return engines.selectEngine(key);
   }
 
-  /** Sets the source of the lowest round of a new key, before the start. */
+  /** Sets the source of the lowest round of a new key, before the start. All engines call it. */
   public void setFirstRound(LongSupplier firstRound) {
-    engine.setFirstRound(firstRound);
+    for (int index = 0; index < engines.getEngineCount(); index++) {
+      engines.getEngine(index).setFirstRound(firstRound);
+    }
   }
 
   @Override
   public void start(Listener newListener) {
     listener = newListener;
-    metrics.startProblemPolling(scheduler);
-    engine.start();
+    engines.start();
     membership.start(new MembershipHost());
   }
 
   @Override
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
-    router.submit(request, timeoutNanos, callback);
+    if (state.compareTo(State.LEAVING) < 0) {
+      engines.submit(request, timeoutNanos, callback);
+    } else {
+      // The refusal of another engine might arrive after the stop.
+      primary.submit(request, timeoutNanos, callback);
+    }
   }
 
   @Override
   public void receivePrefetchHint(PrefetchHint hint) {
-    router.receivePrefetchHint(hint);
+    engines.receivePrefetchHint(hint);
   }
 
   @Override
@@ -187,11 +118,10 @@ public final class ReplicaNode implements ReplicaProtocol {
     if (state == State.RUNNING) {
       transitionTo(State.DRAINING);
       membership.startDrain();
-      engine.startDrain(timeoutNanos);
+      engines.runTask(engine -> engine.startDrain(timeoutNanos));
     }
-    waitUntil(
-        engine::isDrained,
-        timeoutNanos,
+    engines.runStep(
+        (engine, onHandedOff) -> engine.waitForHandoffs(timeoutNanos, onHandedOff),
         () -> {
           membership.finishDrain();
           onDone.run();
@@ -207,78 +137,57 @@ public final class ReplicaNode implements ReplicaProtocol {
     stopCallbacks.add(onDrained);
     if (stopCallbacks.size() == 1) {
       stopDeadlineNanos = scheduler.getNanos() + timeoutNanos;
-      long closingNanos = Math.min(MAX_CLOSING_NANOS, timeoutNanos / 2);
-      handOffKeys(timeoutNanos - closingNanos, () -> waitForDeliveries(closingNanos));
+      long closingNanos = Math.min(EngineShutdown.MAX_CLOSING_NANOS, timeoutNanos / 2);
+      handOffKeys(timeoutNanos - closingNanos, () -> finishRequests(closingNanos));
     }
   }
 
-  private void waitForDeliveries(long closingNanos) {
-    deliveries.stopAttempts();
-    waitUntil(
-        deliveries::isIdle,
-        stopDeadlineNanos - closingNanos - scheduler.getNanos(),
-        this::waitForIdleRouter);
-  }
-
-  /** Peers and clients send requests here first until they learn that the keys have left. */
-  private void waitForIdleRouter() {
-    deliveries.abandonAttempts();
-    waitUntil(
-        () -> deliveries.isIdle() && router.isIdleFor(IDLE_NANOS),
-        getStepNanos(3),
-        this::closeRouter);
-  }
-
-  /** Returns the timeout of the first of the {@code stepCount} steps that remain in a drain. */
-  private long getStepNanos(int stepCount) {
-    return Math.min(MAX_CLOSING_NANOS, stopDeadlineNanos - scheduler.getNanos()) / stepCount;
-  }
-
-  private void closeRouter() {
-    router.stopAccepting();
-    // The last commit records the dropped keys, so that the recoverer has nothing to offer.
-    boolean[] committed = {!engine.hasLog()};
-    engine.commitRoot(() -> committed[0] = true);
-    waitUntil(() -> committed[0] && router.getPendingCount() == 0, getStepNanos(2), this::leave);
+  private void finishRequests(long closingNanos) {
+    long timeoutNanos = stopDeadlineNanos - scheduler.getNanos();
+    engines.runStep(
+        (engine, onDone) -> engine.finishRequests(timeoutNanos, closingNanos, onDone), this::leave);
   }
 
   private void leave() {
-    if (state == State.STOPPED) {
-      return;
+    if (!isStopping()) {
+      transitionTo(State.LEAVING);
+      engines.runTask(LogEngine::closeLogAndRouter, this::sealLogs);
     }
-    transitionTo(State.LEAVING);
-    engine.closeLogAndRouter();
+  }
+
+  private void sealLogs() {
     boolean[] left = {false};
     membership.leave(() -> left[0] = true);
-    // Without the store the log stays open, and the other replicas treat the exit as a crash.
-    waitUntil(() -> left[0], getStepNanos(1), this::stop);
+    // Without the store the logs stay open, and the other replicas treat the exit as a crash.
+    new Poller(scheduler, this::isStopping)
+        .waitUntil(
+            () -> left[0],
+            Math.min(EngineShutdown.MAX_CLOSING_NANOS, stopDeadlineNanos - scheduler.getNanos()),
+            () -> stop(() -> {}));
   }
 
-  private void waitUntil(BooleanSupplier condition, long timeoutNanos, Runnable next) {
-    if (state == State.STOPPED || timeoutNanos <= 0 || condition.getAsBoolean()) {
-      next.run();
+  private boolean isStopping() {
+    return state.compareTo(State.STOPPING) >= 0;
+  }
+
+  /** Has no effect on a node that is stopping already. */
+  private void stop(Runnable onStopped) {
+    if (isStopping()) {
       return;
     }
-    long startNanos = scheduler.getNanos();
-    scheduler.schedule(
-        POLL_NANOS,
-        () -> waitUntil(condition, timeoutNanos - (scheduler.getNanos() - startNanos), next));
-  }
-
-  private void stop() {
-    if (state != State.STOPPED) {
-      transitionTo(State.STOPPED);
-      engine.stop();
-      stopCallbacks.forEach(Runnable::run);
-      stopCallbacks.clear();
-    }
+    transitionTo(State.STOPPING);
+    engines.runTask(
+        LogEngine::stop,
+        () -> {
+          transitionTo(State.STOPPED);
+          stopCallbacks.forEach(Runnable::run);
+          stopCallbacks.clear();
+          onStopped.run();
+        });
   }
 
   private void fail(String reason) {
-    if (state != State.STOPPED) {
-      stop();
-      requireNonNull(listener).onFatalError(reason);
-    }
+    stop(() -> requireNonNull(listener).onFatalError(reason));
   }
 
   private void transitionTo(State next) {
@@ -286,13 +195,16 @@ public final class ReplicaNode implements ReplicaProtocol {
     state = next;
   }
 
-  private @Nullable ReadBarrier findReadBarrier() {
-    return engine.findReadBarrier();
-  }
-
-  /** Returns whether most forwards would wait too long for their peers. Any thread. */
+  /**
+   * Returns whether most forwards of some engine would wait too long for their peers. Any thread.
+   */
   public boolean arePeersOverloaded() {
-    return router.arePeersOverloaded();
+    for (int index = 0; index < engines.getEngineCount(); index++) {
+      if (engines.getEngine(index).arePeersOverloaded()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -306,14 +218,14 @@ public final class ReplicaNode implements ReplicaProtocol {
       return "it is draining";
     }
     String fault = membership.findFault();
-    return fault != null || (engine.isServing() && hasServed)
+    return fault != null || (primary.isServing() && hasServed)
         ? fault
         : "it is joining with a new log";
   }
 
   @Override
   public List<Long> getCompletedJoinerLogIds() {
-    return engine.getCompletedJoinerLogIds();
+    return engines.getCompletedJoinerLogIds();
   }
 
   @Override
@@ -321,26 +233,10 @@ public final class ReplicaNode implements ReplicaProtocol {
     return membership.getView();
   }
 
-  @Override
-  public List<HandoffEvent> getRecentHandoffs() {
-    return engine.getRecentHandoffs();
-  }
-
-  @Override
-  public Map<String, Long> getBusiestKeys() {
-    return engine.getBusiestKeys();
-  }
-
   private final class EngineListener implements LogEngine.Listener {
     @Override
-    public void onServing() {
-      // No change of the view reports a member that failed while this log was being opened.
-      quarantine.onMemberFailed();
-    }
-
-    @Override
-    public void onFenced() {
-      membership.reportFenced();
+    public void onFenced(long logId) {
+      membership.reportSealed(logId);
     }
 
     @Override
@@ -355,20 +251,38 @@ public final class ReplicaNode implements ReplicaProtocol {
 
     @Override
     public void onKeyAcquired(String key, long round) {
-      requireNonNull(listener).onKeyAcquired(key, round);
+      if (keyEvents == null) {
+        requireNonNull(listener).onKeyAcquired(key, round);
+      } else {
+        keyEvents.reportAcquired(key, round, requireNonNull(listener));
+      }
     }
 
     @Override
     public void onKeyLost(String key, long round) {
-      requireNonNull(listener).onKeyLost(key, round);
+      if (keyEvents == null) {
+        requireNonNull(listener).onKeyLost(key, round);
+      } else {
+        keyEvents.reportLost(key, round, requireNonNull(listener));
+      }
     }
   }
 
   private final class MembershipHost implements MembershipLifecycle.Host {
     @Override
+    public int getEngineCount() {
+      return engines.getEngineCount();
+    }
+
+    @Override
+    public @Nullable FailedCommit findFailedSecondaryCommit() {
+      return engines.findFailedSecondaryCommit();
+    }
+
+    @Override
     public void openLog(Member self, Runnable onOpen) {
       if (state == State.RUNNING || state == State.DRAINING) {
-        engine.openLog(self, onOpen);
+        engines.openLogs(self, onOpen);
       }
     }
 
@@ -383,64 +297,53 @@ public final class ReplicaNode implements ReplicaProtocol {
 
     @Override
     public void closeLog() {
-      engine.closeLog();
+      engines.closeLogs();
     }
 
     @Override
     public void commitRoot(Runnable onSaved) {
-      engine.commitRoot(onSaved);
+      primary.commitRoot(onSaved);
     }
 
     @Override
     public long getCommitStallNanos() {
-      return engine.getCommitStallNanos();
+      return primary.getCommitStallNanos();
     }
 
     @Override
     public boolean hasReceivedRequest() {
-      return router.hasAdmittedCall();
+      return engines.hasReceivedRequest();
     }
 
     @Override
     public void setReachability(Reachability reachability) {
-      engine.setReachability(reachability);
+      primary.setReachability(reachability);
     }
 
     @Override
     public void onViewChanged(View view) {
-      if (view.hasFailureSince(previousView)) {
-        quarantine.onMemberFailed();
-      }
-      previousView = view;
-      engine.onViewChanged();
+      engines.runTask(LogEngine::onViewChanged);
     }
 
     @Override
     public void onMessage(long senderLogId, OwnershipMessage message) {
-      if (!message.hasStream()) {
-        router.onMessage(senderLogId, message);
-      } else if (StreamHostInbox.isRecipient(message.getStream())) {
-        streamHosts.onMessage(senderLogId, message.getStream());
-      } else {
-        streams.onMessage(message.getStream());
-      }
+      engines.deliverMessage(senderLogId, message);
     }
 
     @Override
     public void closeAttachment(AttachmentId attachment) {
-      streams.requestClose(attachment);
+      primary.getStreams().requestClose(attachment);
     }
 
     @Override
     public void fenceAttachment(
         Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
-      streams.fenceAttachment(root, store, isUrgent, callback);
+      primary.getStreams().fenceAttachment(root, store, isUrgent, callback);
     }
 
     @Override
     public void onMessagesLost(long logId) {
-      streams.onMessagesLost(logId);
-      router.onMessagesLost(logId);
+      engines.onMessagesLost(logId);
     }
 
     @Override

@@ -1,12 +1,10 @@
 package io.orgledger.internal.engine;
 
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** The protocol of one replica. All calls and callbacks are on the protocol thread. */
@@ -40,12 +38,6 @@ public interface ReplicaProtocol {
   default List<Long> getCompletedJoinerLogIds() {
     return List.of();
   }
-
-  /** Returns this replica's latest takeovers, newest first. */
-  List<HandoffEvent> getRecentHandoffs();
-
-  /** Returns the request counts of the busiest held keys, highest first. */
-  Map<String, Long> getBusiestKeys();
 
   /** Receives life cycle and ownership events. */
   interface Listener {

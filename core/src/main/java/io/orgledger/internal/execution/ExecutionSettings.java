@@ -24,6 +24,11 @@ public record ExecutionSettings(
         new ClusterStatus(ClusterRecord::getDefaultInstance, () -> FeatureLevel.LATEST));
   }
 
+  /** Returns the settings of each of {@code engineCount} engines that share these limits. */
+  public ExecutionSettings divideLimits(int engineCount) {
+    return new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries / engineCount, cluster);
+  }
+
   public ExecutionSettings withClusterRecord(Supplier<ClusterRecord> supplier) {
     return new ExecutionSettings(
         slowCommandNanos,

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class LocalHealthSignals {
   private final StoreHealth store;
   private final LocalMember localMember;
   private final LongSupplier commitStallNanos;
+  private final Supplier<@Nullable FailedCommit> secondaryFailure;
   private final long overdueNanos;
   private final List<ShardState> shards = new ArrayList<>();
   private final Queue<Pause> pauses = new ArrayDeque<>();
@@ -68,7 +70,9 @@ public final class LocalHealthSignals {
       TickClock clock,
       StoreHealth store,
       LocalMember localMember,
-      LongSupplier commitStallNanos) {
+      LongSupplier commitStallNanos,
+      Supplier<@Nullable FailedCommit> secondaryFailure) {
+    this.secondaryFailure = secondaryFailure;
     this.scheduler = scheduler;
     this.clock = clock;
     this.store = store;
@@ -99,6 +103,10 @@ public final class LocalHealthSignals {
       if (++state.idleTickCount == IDLE_SHARD_TICKS) {
         ShardProbe.sendRead(store, index);
       }
+    }
+    FailedCommit failed = secondaryFailure.get();
+    if (failed != null) {
+      shards.get(store.getShardIndex(failed.rootName())).isSuspect = true;
     }
     stalledTickCount = isCommitStalled() ? stalledTickCount + 1 : 0;
     if (stalledTickCount > 0 || describePauses() != null) {
@@ -166,7 +174,11 @@ public final class LocalHealthSignals {
     long stallNanos = commitStallNanos.getAsLong();
     String failure =
         stallNanos == 0 ? null : store.findPutFailure(getRootName(), nowNanos - stallNanos);
-    return failure == null ? null : "it cannot commit " + getRootName() + " (" + failure + ")";
+    FailedCommit failed =
+        failure == null ? secondaryFailure.get() : new FailedCommit(getRootName(), failure);
+    return failed == null
+        ? null
+        : "it cannot commit " + failed.rootName() + " (" + failed.reason() + ")";
   }
 
   /** Returns null unless the process is paused repeatedly. */

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * with everything unsaved (safety rule 5).
  */
 public final class KeyTable {
-  private static final int BUSIEST_KEY_COUNT = 10;
+  public static final int BUSIEST_KEY_COUNT = 10;
 
   private final Scheduler scheduler;
   private final LogWriter log;

@@ -54,6 +54,20 @@ public record OwnershipSettings(
         DEFAULT_IDLE_TIMEOUT_NANOS);
   }
 
+  /** Returns the settings of each of {@code engineCount} engines that share these limits. */
+  public OwnershipSettings divideLimits(int engineCount) {
+    return new OwnershipSettings(
+        checkpointPeriodNanos,
+        checkpointBytes,
+        maxLogBytes / engineCount,
+        maxMemoryBytes / engineCount,
+        maxOfferBytes,
+        maxDirectlyReadLogs,
+        maxHeldKeys / engineCount,
+        scanPauseNanosPerKey,
+        idleTimeoutNanos);
+  }
+
   public OwnershipSettings withCheckpointPeriodNanos(long nanos) {
     return new OwnershipSettings(
         nanos,

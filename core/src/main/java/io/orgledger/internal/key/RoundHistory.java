@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 
 /** Reports the starts and ends of this replica's rounds, and keeps the latest takeovers. */
 public final class RoundHistory {
-  private static final int MAX_EVENT_COUNT = 100;
+  public static final int MAX_EVENT_COUNT = 100;
 
   private final Metrics metrics;
   private final ObjLongConsumer<String> onAcquired;

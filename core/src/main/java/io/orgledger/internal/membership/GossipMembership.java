@@ -108,7 +108,12 @@ public final class GossipMembership implements MembershipLifecycle {
     stalls = new StallPredictor(scheduler, clock);
     healthSignals =
         new LocalHealthSignals(
-            scheduler, clock, store, localMember, () -> getHost().getCommitStallNanos());
+            scheduler,
+            clock,
+            store,
+            localMember,
+            () -> getHost().getCommitStallNanos(),
+            () -> getHost().findFailedSecondaryCommit());
     health =
         new HealthCheck(
             clock,
@@ -211,7 +216,8 @@ public final class GossipMembership implements MembershipLifecycle {
   }
 
   @Override
-  public void reportUnresponsive(long logId) {
+  public void reportUnresponsive(long reportedLogId) {
+    long logId = table.resolveLogId(reportedLogId);
     if (!lifetime.isActive()) {
       return;
     }
@@ -228,7 +234,8 @@ public final class GossipMembership implements MembershipLifecycle {
 
   @Override
   public boolean isSuspected(long logId) {
-    return lifecycle.getPhase() instanceof Serving serving && serving.log().isSuspected(logId);
+    return lifecycle.getPhase() instanceof Serving serving
+        && serving.log().isSuspected(table.resolveLogId(logId));
   }
 
   @Override
@@ -240,11 +247,6 @@ public final class GossipMembership implements MembershipLifecycle {
   public void reportRetired(long logId) {
     Member member = publisher.recordState(logId, Member.State.RETIRED);
     directory.deleteMember(member);
-  }
-
-  @Override
-  public void reportFenced() {
-    reportSealed(localMember.getMember().logId());
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.orgledger.internal.peer.Link;
 import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.TickClock;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +118,7 @@ final class LogLifecycle {
   }
 
   void join() {
-    long logId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
+    long logId = LogIds.createPrimaryId(scheduler.getRandom(), host.get().getEngineCount());
     receiver.addOwnLog(logId);
     transitionTo(new Joining(logId, clock.getTick()));
     joinSequence.startJoin(logId, new JoinListener());
@@ -197,6 +198,8 @@ final class LogLifecycle {
   void onMemberChanged(Member member) {
     if (member.logId() == localMember.getMember().logId()) {
       onOwnStateChanged(member);
+    } else if (LogIds.getPrimaryId(member.logId()) == localMember.getMember().logId()) {
+      sealIfSecondaryLogEnded();
     } else if (directory.isSuccessor(member) && !draining && !(phase instanceof Inactive)) {
       fail(directory.describeSupersession());
     }
@@ -248,6 +251,7 @@ final class LogLifecycle {
     // The log may have been sealed or the replica told to drain in the meantime.
     onMemberChanged(
         publisher.recordState(self.logId(), draining ? Member.State.DRAINING : self.state()));
+    sealIfSecondaryLogEnded();
     if (isJoining(self.logId())) {
       host.get().openLog(localMember.getMember(), () -> onLogOpened(self.logId()));
     }
@@ -325,6 +329,15 @@ final class LogLifecycle {
     sealer.seal(localMember.getMember().logId(), reason, () -> {});
   }
 
+  private void sealIfSecondaryLogEnded() {
+    long logId = localMember.getMember().logId();
+    if ((phase instanceof Serving || isJoining(logId))
+        && table.isLive(logId)
+        && LogIds.listSecondaryIds(logId).stream().anyMatch(id -> table.findMember(id) != null)) {
+      sealOwnLog(LogSealer.Reason.ENGINE_FENCED, "the log of one of its engines has ended", 0);
+    }
+  }
+
   private void onOwnStateChanged(Member self) {
     boolean wasLive = localMember.getMember().isLive();
     localMember.setMember(self);
@@ -339,6 +352,11 @@ final class LogLifecycle {
       }
       return;
     }
+    if (!(phase instanceof SelfSealing) && !LogIds.listSecondaryIds(self.logId()).isEmpty()) {
+      // No monitor seals the secondary logs of a process that answers their pings.
+      host.get().closeLog();
+      sealer.seal(self.logId(), LogSealer.Reason.ENGINE_FENCED, () -> {});
+    }
     long winnerLogId = phase instanceof SelfSealing sealing ? sealing.winnerLogId() : 0;
     long delayTicks = rejoinBackoff.recordFence();
     transitionTo(draining ? new Inactive() : phaseFactory.createFenced(winnerLogId, delayTicks));
@@ -349,7 +367,9 @@ final class LogLifecycle {
         phase instanceof Joining joining ? joining.logId() : localMember.getMember().logId();
     transitionTo(new Inactive());
     stopCallbacks.add(onStopped);
-    if (!lifetime.isActive() || !table.isLive(logId)) {
+    boolean hasOpenLog =
+        table.isLive(logId) || LogIds.listSecondaryIds(logId).stream().anyMatch(table::isLive);
+    if (!lifetime.isActive() || !hasOpenLog) {
       processScheduler.execute(this::stop);
     } else {
       sealer.seal(logId, reason, this::stop);

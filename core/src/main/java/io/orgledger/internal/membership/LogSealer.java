@@ -4,11 +4,13 @@ import static io.orgledger.internal.store.ObjectNames.formatLogId;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.Barrier;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
@@ -55,6 +57,8 @@ final class LogSealer {
     UNREADABLE_ROOT("unreadable_root"),
     /** The log has format 1: its process was starting during the upgrade, and escaped it. */
     OLD_FORMAT("old_format"),
+    /** Another log of the same replica is sealed. */
+    ENGINE_FENCED("engine_fenced"),
     /** This replica shuts down. */
     LEFT("left");
 
@@ -147,10 +151,41 @@ final class LogSealer {
    * or another replica's seal is known.
    */
   RootFence startFence(long logId, Open expected, BooleanSupplier isNeeded, boolean isUrgent) {
-    return startFence(
-        expected,
-        storeClient.createScopedClient(() -> isNeeded.getAsBoolean() && table.isLive(logId)),
-        isUrgent);
+    RootFence fence =
+        startFence(
+            expected,
+            storeClient.createScopedClient(() -> isNeeded.getAsBoolean() && table.isLive(logId)),
+            isUrgent);
+    for (long secondaryId : LogIds.listSecondaryIds(logId)) {
+      StoreClient client =
+          storeClient.createScopedClient(
+              () ->
+                  (fence.isSealed() || isNeeded.getAsBoolean())
+                      && table.isLive(table.resolveLogId(secondaryId)));
+      readRoot(
+          secondaryId,
+          null,
+          status -> prepareSecondarySeal(secondaryId, status, client, isUrgent, fence));
+    }
+    return fence;
+  }
+
+  /**
+   * Fences a secondary log beside its primary one, but seals it only afterwards: the primary's put
+   * is the last test of whether the replica runs.
+   */
+  private void prepareSecondarySeal(
+      long logId, RootStatus status, StoreClient client, boolean isUrgent, RootFence primaryFence) {
+    if (status instanceof Open open) {
+      RootFence fence = startFence(open, client, isUrgent);
+      primaryFence.runAfterSeal(
+          () ->
+              finishSeal(
+                  logId,
+                  fence,
+                  Reason.ENGINE_FENCED,
+                  next -> continueSeal(logId, next, Reason.ENGINE_FENCED, () -> {})));
+    }
   }
 
   private RootFence startFence(Open expected, StoreClient client, boolean isUrgent) {
@@ -167,19 +202,19 @@ final class LogSealer {
   void finishSeal(long logId, RootFence fence, Reason reason, Consumer<RootStatus> callback) {
     fence.awaitResult(
         new SlotScan.Callback(
-            batches -> putSeal(logId, fence.root, batches, reason, callback),
+            batches -> putSeal(logId, fence, batches, reason, callback),
             damage -> callback.accept(reportUnreadable(logId, damage))));
   }
 
   private void putSeal(
       long logId,
-      StoredRoot expected,
+      RootFence fence,
       List<StreamBatch> fencedBatches,
       Reason reason,
       Consumer<RootStatus> callback) {
     StoreClient.PendingSwap swap =
         register.sealRoot(
-            expected,
+            fence.root,
             fencedBatches,
             settings.name(),
             HEDGE_DELAY_NANOS,
@@ -188,8 +223,10 @@ final class LogSealer {
                 callback.accept(decodeRoot(logId, superseded.current()));
                 return;
               }
-              getSealCounter(reason).increment();
+              getSealCounter(reason).add(LogIds.isPrimary(logId) ? 1 : 0);
+              fence.reportSeal();
               table.advanceState(logId, Member.State.SEALED);
+
               Member member = requireNonNull(table.findMember(logId));
               LOGGER.info(
                   "replica {} sealed log {} of replica {}: reason={}",
@@ -200,14 +237,24 @@ final class LogSealer {
               onSealed.accept(member);
               callback.accept(new Ended(/* retired= */ false));
             });
-    if (reason == Reason.REFUSED || reason == Reason.SUSPECTED) {
+    if (reason == Reason.REFUSED || reason == Reason.SUSPECTED || reason == Reason.ENGINE_FENCED) {
       // The faster of two puts has half the p99 of one.
       swap.sendAttempt();
     }
   }
 
-  /** Seals the log even if it advances. {@code onDone} also runs if the root is unreadable. */
+  /**
+   * Seals the log and its secondary logs even if they advance. {@code onDone} also runs if a root
+   * is unreadable.
+   */
   void seal(long logId, Reason reason, Runnable onDone) {
+    var barrier = new Barrier(onDone);
+    sealOneLog(logId, reason, barrier.addTask());
+    LogIds.listSecondaryIds(logId).forEach(id -> sealOneLog(id, reason, barrier.addTask()));
+    barrier.finishAdding();
+  }
+
+  private void sealOneLog(long logId, Reason reason, Runnable onDone) {
     readRoot(logId, null, status -> continueSeal(logId, status, reason, onDone));
   }
 
@@ -251,6 +298,7 @@ final class LogSealer {
     LOGGER.error("cannot seal log {}; its keys are unavailable: {}", formatLogId(logId), damage);
     // Keys in other logs must not be placed on a member that can never be sealed.
     table.advanceState(logId, Member.State.LEAVING);
+    table.addSecondaryLogs(logId, MemberTable.Source.LOCAL);
     return new Unreadable();
   }
 

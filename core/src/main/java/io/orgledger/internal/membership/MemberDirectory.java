@@ -2,12 +2,14 @@ package io.orgledger.internal.membership;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.internal.base.Barrier;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Throttle;
 import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.TargetPeriod;
 import io.orgledger.internal.proto.MemberRecord;
@@ -132,7 +134,21 @@ final class MemberDirectory {
         + "; every running replica needs its own name";
   }
 
-  void putMember(Member member, Runnable onStored) {
+  /** Stores an object for each log of {@code primary}, so that a listing has every open log. */
+  void putMember(Member primary, Runnable onStored) {
+    // A listing with a secondary log, but without its primary, would take that log for ended.
+    putMemberObject(
+        primary,
+        () -> {
+          List<Long> secondaryIds = LogIds.listSecondaryIds(primary.logId());
+          var barrier = new Barrier(onStored);
+          secondaryIds.forEach(
+              logId -> putMemberObject(primary.withLogId(logId), barrier.addTask()));
+          barrier.finishAdding();
+        });
+  }
+
+  private void putMemberObject(Member member, Runnable onStored) {
     storeClient.put(
         MemberCodec.getObjectName(member),
         ObjectFormat.MEMBER.encode(createRecord(member)),

@@ -36,7 +36,10 @@ public interface Membership {
    */
   boolean isSuspected(long logId);
 
-  /** Reports a root that was read or written as sealed. */
+  /**
+   * Reports a root that was read or written as sealed. If it is its own, the replica rejoins with a
+   * new log unless draining.
+   */
   void reportSealed(long logId);
 
   /** Reports a retired root whose runs are deleted; this deletes its member object. */

@@ -1,5 +1,6 @@
 package io.orgledger.internal.membership;
 
+import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.AttachmentId;
@@ -10,7 +11,10 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SlotScan;
 import org.jspecify.annotations.Nullable;
 
-/** Membership as the process that owns it sees it: it also joins, drains and leaves. */
+/**
+ * Membership as the process that owns it sees it: it also joins, drains and leaves. Messages pass
+ * between primary logs, and the logs of one process end together.
+ */
 public interface MembershipLifecycle extends Membership {
   /**
    * Takes the next generation of the name, seals the predecessor's log, stores the member object,
@@ -22,9 +26,6 @@ public interface MembershipLifecycle extends Membership {
    * Returns why the replica is worse off than its peers; null also in an outage that they share.
    */
   @Nullable String findFault();
-
-  /** Reports that this replica's own log is sealed; it rejoins with a new log unless draining. */
-  void reportFenced();
 
   /**
    * Seals this replica's log, which cannot continue, and rejoins with a new one unless draining.
@@ -42,7 +43,18 @@ public interface MembershipLifecycle extends Membership {
 
   /** The replica, as membership sees it. */
   interface Host {
-    /** Creates the root of the log {@code self}. Calls {@link #reportFenced} if it is sealed. */
+    /** Returns the number of logs that {@link #openLog} opens. It never changes. */
+    int getEngineCount();
+
+    /**
+     * Returns null unless the store has failed a put of the commit in flight of a secondary log.
+     */
+    @Nullable FailedCommit findFailedSecondaryCommit();
+
+    /**
+     * Creates the roots of the primary log {@code self} and its secondary logs. Calls {@link
+     * #reportSealed} if one is sealed.
+     */
     void openLog(Member self, Runnable onOpen);
 
     /** The view has the states of the open log's peers, or they have not answered. */

@@ -11,6 +11,7 @@ import io.orgledger.internal.peer.DuplicateFilter;
 import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Ack;
 import io.orgledger.internal.proto.LoadReport;
@@ -71,7 +72,7 @@ final class MessageReceiver implements Network.Listener {
 
   /** Returns whether this process writes, or wrote, the log. */
   boolean isOwnLog(long logId) {
-    return ownLogIds.contains(logId);
+    return ownLogIds.contains(LogIds.getPrimaryId(logId));
   }
 
   /**
@@ -183,7 +184,11 @@ final class MessageReceiver implements Network.Listener {
     }
     onOwnershipMessage.accept(
         message.toBuilder()
-            .setOwnership(OwnershipMessage.newBuilder().addAllAnswers(body.getAnswersList()))
+            .setOwnership(
+                OwnershipMessage.newBuilder()
+                    .setSenderEngineIndex(body.getSenderEngineIndex())
+                    .setTargetEngineIndex(body.getTargetEngineIndex())
+                    .addAllAnswers(body.getAnswersList()))
             .build());
   }
 }

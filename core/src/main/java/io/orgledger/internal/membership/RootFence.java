@@ -2,6 +2,8 @@ package io.orgledger.internal.membership;
 
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.stream.SlotScan;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ final class RootFence {
 
   private @Nullable Consumer<SlotScan.Callback> result;
   private SlotScan.@Nullable Callback receiver;
+  private final List<Runnable> sealCallbacks = new ArrayList<>();
+  private boolean sealed;
 
   RootFence(StoredRoot root) {
     this.root = root;
@@ -30,6 +34,24 @@ final class RootFence {
   void awaitResult(SlotScan.Callback callback) {
     receiver = callback;
     deliverResult();
+  }
+
+  /** Runs {@code callback} once a put with this fence has sealed the root, at once if it has. */
+  void runAfterSeal(Runnable callback) {
+    if (sealed) {
+      callback.run();
+    } else {
+      sealCallbacks.add(callback);
+    }
+  }
+
+  void reportSeal() {
+    sealed = true;
+    sealCallbacks.forEach(Runnable::run);
+  }
+
+  boolean isSealed() {
+    return sealed;
   }
 
   private void setResult(Consumer<SlotScan.Callback> newResult) {

@@ -9,6 +9,7 @@ import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Throttle;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.ArrayList;
@@ -72,6 +73,12 @@ final class ViewPublisher {
     }
     members.put(member.logId(), member);
     invalidateView();
+    for (long secondaryId : LogIds.listSecondaryIds(member.logId())) {
+      Member secondary = table.findMember(secondaryId);
+      if (secondary != null && !member.isLive() && secondary.state() != Member.State.RETIRED) {
+        publish(secondary);
+      }
+    }
     if (member.state() == Member.State.RETIRED) {
       scheduler.schedule(
           RETIRED_RETENTION_NANOS + settings.maxViewDelayNanos(),

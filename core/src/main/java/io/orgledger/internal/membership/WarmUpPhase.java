@@ -91,7 +91,9 @@ final class WarmUpPhase {
   }
 
   private long countMembers(Member.State state) {
-    return table.getMembers().stream().filter(member -> member.state() == state).count();
+    return table.getMembers().stream()
+        .filter(member -> member.isPrimary() && member.state() == state)
+        .count();
   }
 
   /**

@@ -1,10 +1,12 @@
 package io.orgledger.internal.peer;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.TargetPeriod;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +17,20 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that this replica knows about logs. The {@link View} is a delayed copy of it. */
+/**
+ * Everything that this replica knows about logs. The {@link View} is a delayed copy of it.
+ *
+ * <p>While a replica serves, the table has only its {@link LogIds primary log}. A secondary log
+ * gets an entry once it or its primary log has ended or is unreadable. From then on it is a member
+ * like any other, which is monitored until it is sealed.
+ */
 public final class MemberTable {
   /** About 10 hours of retirements at the reference load. */
   private static final int MAX_RETIRED_COUNT = 4096;
+
+  /** Disregards the sign, so that replicas with several engines are spread over the whole ring. */
+  private static final Comparator<Long> RING_ORDER =
+      (left, right) -> Long.compareUnsigned(Long.rotateLeft(left, 1), Long.rotateLeft(right, 1));
 
   /** Where a fact came from. */
   public enum Source {
@@ -33,7 +45,7 @@ public final class MemberTable {
 
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final Map<Long, Member> retiredMembers = new LinkedHashMap<>();
-  private final NavigableMap<Long, Member> ring = new TreeMap<>();
+  private final NavigableMap<Long, Member> ring = new TreeMap<>(RING_ORDER);
   private final List<BiConsumer<Member, Source>> listeners = new ArrayList<>();
   private final LongSupplier wallMillis;
   private long digest;
@@ -53,6 +65,13 @@ public final class MemberTable {
 
   public boolean isLive(long logId) {
     return ring.containsKey(logId);
+  }
+
+  /** Returns the log that stands for {@code logId}: its primary log, until either has ended. */
+  public long resolveLogId(long logId) {
+    long primaryId = LogIds.getPrimaryId(logId);
+    Member primary = findMember(primaryId);
+    return findMember(logId) == null && (primary == null || primary.isLive()) ? primaryId : logId;
   }
 
   /** Returns the members that are not retired. */
@@ -80,6 +99,25 @@ public final class MemberTable {
 
   /** Keeps the later state and advertisement, and the identity of whichever record has one. */
   public void merge(Member fact, Source source) {
+    long primaryId = LogIds.getPrimaryId(fact.logId());
+    if (fact.isPrimary()) {
+      mergeEntry(fact, source);
+    } else if (source != Source.LISTING || !isLive(primaryId)) {
+      Member primary = findMember(primaryId);
+      Member identity =
+          fact.name().isEmpty() && primary != null ? primary.withLogId(fact.logId()) : fact;
+      mergeEntry(identity.withState(Member.State.LEAVING).merge(fact), source);
+    }
+  }
+
+  /** Gives the secondary logs of {@code logId} entries of their own. */
+  public void addSecondaryLogs(long logId, Source source) {
+    for (long secondaryId : LogIds.listSecondaryIds(logId)) {
+      merge(new Member(secondaryId, "", 0, "", Member.State.LEAVING), source);
+    }
+  }
+
+  private void mergeEntry(Member fact, Source source) {
     long logId = fact.logId();
     Member known = findMember(logId);
     Member merged = fact;
@@ -111,6 +149,9 @@ public final class MemberTable {
       }
     } else {
       members.put(logId, merged);
+    }
+    if (known != null && known.isLive() && !merged.isLive()) {
+      addSecondaryLogs(logId, source);
     }
     for (BiConsumer<Member, Source> listener : listeners) {
       listener.accept(merged, source);

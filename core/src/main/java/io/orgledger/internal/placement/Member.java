@@ -67,6 +67,15 @@ public record Member(
             : other.advertisement);
   }
 
+  public boolean isPrimary() {
+    return LogIds.isPrimary(logId);
+  }
+
+  /** Returns another log of this replica, in the same state. */
+  public Member withLogId(long newLogId) {
+    return new Member(id, newLogId, address, state, targetPeriod, advertisement);
+  }
+
   public Member withAdvertisement(Advertisement newAdvertisement) {
     return new Member(id, logId, address, state, targetPeriod, newAdvertisement);
   }

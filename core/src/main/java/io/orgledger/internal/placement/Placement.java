@@ -11,17 +11,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable assignment of keys to members by weighted rendezvous hashing. Members of equal
  * weight compare by their hashed scores alone, so a lookup needs one logarithm for each distinct
- * weight, and none in a uniform fleet (journal/decisions/ownership/weights.md).
+ * weight, and none in a uniform fleet (journal/decisions/ownership/weights.md). Of the logs of one
+ * replica, only the one that {@link LogIds covers} a key has a score for it.
  */
 public final class Placement {
   private final List<Member> members;
   private final long[] nameHashes;
   private final Advertisement[] advertisements;
 
-  /** The members with equal weights and pinned keys, which the hashed score alone orders. */
+  /**
+   * The members with equal weights, pinned keys and covered keys, which the hashed score orders.
+   */
   private final List<Group> groups;
 
-  private record Group(int[] memberIndexes, long[] nameHashes) {
+  private record GroupKey(double weight, List<Long> pinnedKeyHashes, int layout) {}
+
+  private record Group(long firstLogId, int[] memberIndexes, long[] nameHashes) {
     int findBestMemberIndex(long keyHash) {
       int bestIndex = 0;
       long bestScore = Long.MIN_VALUE;
@@ -41,12 +46,15 @@ public final class Placement {
     this.members = members;
     nameHashes = members.stream().mapToLong(member -> Text.computeHash(member.name())).toArray();
     advertisements = members.stream().map(Member::advertisement).toArray(Advertisement[]::new);
-    Map<Map.Entry<Double, List<Long>>, List<Integer>> indexesByWeight = new LinkedHashMap<>();
+    Map<GroupKey, List<Integer>> indexesByWeight = new LinkedHashMap<>();
     for (int index = 0; index < members.size(); index++) {
       Advertisement advertisement = advertisements[index];
       indexesByWeight
           .computeIfAbsent(
-              Map.entry(advertisement.weight(), advertisement.pinnedKeyHashes()),
+              new GroupKey(
+                  advertisement.weight(),
+                  advertisement.pinnedKeyHashes(),
+                  LogIds.getLayout(members.get(index).logId())),
               unused -> new ArrayList<>())
           .add(index);
     }
@@ -55,6 +63,7 @@ public final class Placement {
 
   private Group createGroup(List<Integer> indexes) {
     return new Group(
+        members.get(indexes.get(0)).logId(),
         indexes.stream().mapToInt(index -> index).toArray(),
         indexes.stream().mapToLong(index -> nameHashes[index]).toArray());
   }
@@ -63,11 +72,15 @@ public final class Placement {
     return members;
   }
 
-  /** Returns the member with the highest score, or null if there are no members. */
+  /** Returns the member with the highest score, or null if none covers the key. */
   public @Nullable Member findPreferredOwner(long keyHash) {
     int bestIndex = -1;
     for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
-      int index = groups.get(groupIndex).findBestMemberIndex(keyHash);
+      Group group = groups.get(groupIndex);
+      if (!LogIds.coversKey(group.firstLogId(), keyHash)) {
+        continue;
+      }
+      int index = group.findBestMemberIndex(keyHash);
       if (bestIndex < 0 || compareMembers(keyHash, index, bestIndex) > 0) {
         bestIndex = index;
       }
@@ -86,7 +99,7 @@ public final class Placement {
             .orElse(Advertisement.DEFAULT_WEIGHT);
     int rank = 0;
     for (int index = 0; index < nameHashes.length; index++) {
-      rank += compareMember(keyHash, index, score, weight) > 0 ? 1 : 0;
+      rank += coversKey(index, keyHash) && compareMember(keyHash, index, score, weight) > 0 ? 1 : 0;
     }
     return rank;
   }
@@ -119,11 +132,16 @@ public final class Placement {
     int nextIndex = -1;
     for (int index = 0; index < nameHashes.length; index++) {
       if (sign * compareMember(keyHash, index, score, weight) > 0
+          && coversKey(index, keyHash)
           && (nextIndex < 0 || sign * compareMembers(keyHash, index, nextIndex) <= 0)) {
         nextIndex = index;
       }
     }
     return nextIndex < 0 ? null : members.get(nextIndex);
+  }
+
+  private boolean coversKey(int index, long keyHash) {
+    return LogIds.coversKey(members.get(index).logId(), keyHash);
   }
 
   /** Returns the placement on the matching members. Only the keys of the others move. */

@@ -1,10 +1,11 @@
 package io.orgledger.internal.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,14 +41,27 @@ public final class View {
   private final Placement newestMembers;
 
   private final Set<Long> sealedLogIds = new TreeSet<>();
+  private final List<Member> candidateReplicas;
   private final long fingerprint;
 
-  public View(Collection<Member> members) {
-    this.members = members.stream().sorted(MEMBER_ORDER).toList();
-    members.forEach(member -> membersByLogId.put(member.logId(), member));
+  /** A live primary log stands for its secondary logs too, unless they have a later state. */
+  public View(Collection<Member> knownMembers) {
+    for (Member member : knownMembers) {
+      membersByLogId.merge(member.logId(), member, Member::merge);
+      for (long logId :
+          member.isLive() ? LogIds.listSecondaryIds(member.logId()) : List.<Long>of()) {
+        membersByLogId.merge(logId, member.withLogId(logId), Member::merge);
+      }
+    }
+    members = membersByLogId.values().stream().sorted(MEMBER_ORDER).toList();
     holders = placeOn(View::mayHoldKeys);
-    Set<String> names = new HashSet<>();
-    newestMembers = placeOn(member -> names.add(member.name()));
+    Map<String, Long> newestLogIds = new HashMap<>();
+    members.forEach(member -> newestLogIds.putIfAbsent(member.name(), member.logId()));
+    newestMembers =
+        placeOn(
+            member ->
+                LogIds.haveSameReplica(
+                    member.logId(), requireNonNull(newestLogIds.get(member.name()))));
     Placement targets = holders.selectMembers(member -> member.state() != Member.State.DRAINING);
     placement =
         targets.getMembers().isEmpty()
@@ -56,6 +70,7 @@ public final class View {
     members.stream()
         .filter(member -> member.state() == Member.State.SEALED)
         .forEach(member -> sealedLogIds.add(member.logId()));
+    candidateReplicas = placement.getMembers().stream().filter(Member::isPrimary).toList();
     fingerprint = hashMembers(placement) + 31 * hashMembers(holders) + sealedLogIds.size();
   }
 
@@ -181,6 +196,11 @@ public final class View {
    */
   public List<Member> getCandidates() {
     return placement.getMembers();
+  }
+
+  /** Returns one of {@link #getCandidates} for each replica. */
+  public List<Member> getCandidateReplicas() {
+    return candidateReplicas;
   }
 
   /** Returns the placement on {@link #getCandidates}. */

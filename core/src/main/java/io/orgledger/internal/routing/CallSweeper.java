@@ -115,7 +115,7 @@ final class CallSweeper {
         }
       }
     }
-    long lingerNanos = Linger.computeNanos(membership.getView().getCandidates().size());
+    long lingerNanos = Linger.computeNanos(membership.getView().getCandidateReplicas().size());
     unresponsiveLogIds.forEach(logId -> outbox.reportSlowPeer(logId, lingerNanos));
     unresponsiveLogIds.removeAll(answeringLogIds);
     answeringLogIds.clear();

@@ -81,7 +81,7 @@ final class RelayTable {
   }
 
   private BulkLanes.Limits computeLimits(int relayCount) {
-    int peerCount = view.getCandidates().size() - 1;
+    int peerCount = view.getCandidateReplicas().size() - 1;
     int linkCount = isFleetSmall() ? peerCount : Math.min(relayCount, peerCount);
     long pacingNanos =
         Math.max(
@@ -93,7 +93,7 @@ final class RelayTable {
 
   /** Returns whether pacing every link saves as many packets as relays would. */
   private boolean isFleetSmall() {
-    return (view.getCandidates().size() - 1) * PACING_NANOS_PER_LINK <= MAX_PACING_NANOS;
+    return (view.getCandidateReplicas().size() - 1) * PACING_NANOS_PER_LINK <= MAX_PACING_NANOS;
   }
 
   /** Returns null unless the key is hot. */

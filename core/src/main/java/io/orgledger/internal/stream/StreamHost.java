@@ -8,6 +8,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.AttachRequest;
 import io.orgledger.internal.proto.StreamMessage;
@@ -97,7 +98,9 @@ final class StreamHost {
         || !request.getZone().equals(settings.zone())
         || (request.getRequiresGroup() && group.isEmpty())
         || (request.getRequiresSpareCpu() && isBusy())
-        || (!hasCapacity && (request.getLogId() != logId || request.getRequiresGroup()))) {
+        || (!hasCapacity
+            && (!LogIds.haveSameReplica(request.getLogId(), logId)
+                || request.getRequiresGroup()))) {
       return null;
     }
     if (group.isEmpty()) {
@@ -259,7 +262,7 @@ final class StreamHost {
     }
   }
 
-  /** Closes the newest attachments of other logs in an overloaded group, down to its target. */
+  /** Closes the newest attachments of other replicas in an overloaded group, down to its target. */
   private void shedLoad() {
     List<Attachment> group = getOpenAttachments();
     if (!sumLoad(group).requiresShedding(settings)) {
@@ -269,7 +272,7 @@ final class StreamHost {
         index >= 0 && sumLoad(getOpenAttachments()).computeUtilization(settings) > 1;
         index--) {
       Attachment attachment = group.get(index);
-      if (attachment.logId != logId) {
+      if (!LogIds.haveSameReplica(attachment.logId, logId)) {
         requireNonNull(streams.get(lastStreamNumber)).closeAttachment(attachment.id);
       }
     }

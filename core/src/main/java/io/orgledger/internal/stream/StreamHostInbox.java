@@ -11,6 +11,24 @@ import java.util.function.Consumer;
  * sender of their own process.
  */
 public interface StreamHostInbox {
+  /** That of a secondary log, under which no stream is stored. */
+  StreamHostInbox NONE =
+      new StreamHostInbox() {
+        @Override
+        public void onLogOpened(long logId, Consumer<Runnable> confirmLogOpen) {}
+
+        @Override
+        public void onLogClosed(long logId) {}
+
+        @Override
+        public void purgeSegments(long logId, Runnable onPurged) {
+          onPurged.run();
+        }
+
+        @Override
+        public void onMessage(long senderLogId, StreamMessage message) {}
+      };
+
   /** Returns whether {@code message} is for a writer, and not for a {@link StreamService}. */
   static boolean isRecipient(StreamMessage message) {
     return message.hasAttachRequest() || message.hasAppend() || message.hasCloseRequest();

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.proto.AttachmentId;
 import io.orgledger.internal.proto.CloseRequest;
 import io.orgledger.internal.proto.LogState;
@@ -221,7 +222,7 @@ public final class StreamSender {
   }
 
   private long getRootIntervalNanos() {
-    boolean isOwnStream = attachment.getWriterLogId() == logId;
+    boolean isOwnStream = LogIds.haveSameReplica(attachment.getWriterLogId(), logId);
     return settings.rootIntervalNanos() / (isOwnStream ? OWN_STREAM_ROOT_FACTOR : 1);
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.WriterStatus;
 import java.util.ArrayList;
@@ -26,7 +27,9 @@ final class WriterSelector {
   /** In an overloaded fleet every member refuses. */
   private static final int MAX_MOVE_CANDIDATE_COUNT = 48;
 
+  /** The log under which this replica writes its streams. */
   private final long logId;
+
   private final Scheduler scheduler;
   private final StreamPeers peers;
   private final StreamSettings settings;
@@ -47,7 +50,7 @@ final class WriterSelector {
   private record Entry(WriterStatus status, long expiryNanos) {}
 
   WriterSelector(long logId, Scheduler scheduler, StreamPeers peers, StreamSettings settings) {
-    this.logId = logId;
+    this.logId = LogIds.getPrimaryId(logId);
     this.scheduler = scheduler;
     this.peers = peers;
     this.settings = settings;
@@ -144,7 +147,7 @@ final class WriterSelector {
    */
   private List<Candidate> rankMembers() {
     return peers.getView().getMembers().stream()
-        .filter(member -> isAvailable(member.logId()))
+        .filter(member -> member.isPrimary() && isAvailable(member.logId()))
         .sorted(
             Comparator.comparing((Member member) -> member.advertisement().isReduced())
                 .thenComparing(member -> member.state() != Member.State.JOINED)

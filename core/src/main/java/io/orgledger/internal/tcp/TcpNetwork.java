@@ -198,13 +198,20 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private static @Nullable ResendKey findResendKey(PeerMessage message) {
     OwnershipMessage body = message.getOwnership();
     if (body.getForwardsCount() + body.getAnswersCount() != 1
-        || body.toBuilder().clearForwards().clearAnswers().build().getSerializedSize() > 0) {
+        || body.toBuilder()
+                .clearForwards()
+                .clearAnswers()
+                .clearSenderEngineIndex()
+                .clearTargetEngineIndex()
+                .build()
+                .getSerializedSize()
+            > 0) {
       return null;
     }
     boolean isAnswer = body.getAnswersCount() == 1;
     return new ResendKey(
-        message.getSender().getLogId(),
-        message.getTargetLogId(),
+        message.getSender().getLogId() + body.getSenderEngineIndex(),
+        message.getTargetLogId() + body.getTargetEngineIndex(),
         isAnswer ? body.getAnswers(0).getForwardId() : body.getForwards(0).getForwardId(),
         isAnswer);
   }

@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.routing.PeerOutbox;
 import java.util.Comparator;
@@ -58,6 +59,7 @@ final class Join {
     long ownLogId = placement.getLogId();
     return placement.getView().getMembers().stream()
         .filter(member -> member.isLive() && member.logId() != ownLogId)
+        .filter(member -> LogIds.haveCommonKeys(member.logId(), ownLogId))
         .map(Member::logId)
         .sorted(Comparator.comparingLong(logId -> logId ^ ownLogId))
         .iterator();

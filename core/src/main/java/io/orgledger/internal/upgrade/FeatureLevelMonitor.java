@@ -88,7 +88,7 @@ public final class FeatureLevelMonitor {
   private List<Member> listLiveMembers() {
     // A member without a name has no member object, and its monitors seal it.
     return view.get().getMembers().stream()
-        .filter(member -> member.isLive() && !member.name().isEmpty())
+        .filter(member -> member.isLive() && member.isPrimary() && !member.name().isEmpty())
         .toList();
   }
 

@@ -8,6 +8,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.embedded.EngineFactory;
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.peer.MembershipSettings;
@@ -96,20 +97,22 @@ final class ModelFleet {
     SimulatedProcess process = world.startProcess(name);
     Metrics metrics = new Metrics();
     var factory =
-        new EngineFactory(
-            process,
-            process.getStore(),
-            process.getNetwork(),
-            metrics,
-            TimeSource.DEFAULT_MAX_SKEW);
+        new EngineFactory(process, process.getStore(), metrics, TimeSource.DEFAULT_MAX_SKEW);
     ReplicaProtocol engine =
-        factory.createNode(
-            factory.createMembership(MembershipSettings.of(name, name)),
-            Application.newBuilder().addAll(Ledger.newApplication()).addCommand(PRELOAD).build(),
-            () -> process::execute,
-            ExecutionSettings.DEFAULT,
-            settings,
-            new MemoryBudget(settings.memoryBytes()));
+        new ReplicaNode(
+            factory.createMembership(process.getNetwork(), MembershipSettings.of(name, name)),
+            List.of(
+                factory.createAssembler(
+                    process::execute,
+                    process::execute,
+                    Application.newBuilder()
+                        .addAll(Ledger.newApplication())
+                        .addCommand(PRELOAD)
+                        .build(),
+                    () -> process::execute,
+                    ExecutionSettings.DEFAULT,
+                    settings,
+                    new MemoryBudget(settings.memoryBytes()))));
     process.execute(
         () -> factory.getInterceptor().quarantine().start(/* processId= */ 1, () -> {}));
     process.execute(() -> engine.start(new FailOnErrorListener()));

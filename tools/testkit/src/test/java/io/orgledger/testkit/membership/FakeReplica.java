@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.membership.GossipMembership;
 import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.network.Network;
@@ -88,6 +89,16 @@ final class FakeReplica implements MembershipLifecycle.Host {
   Member.State findState(long logId) {
     Member member = membership.getView().findMember(logId);
     return member == null ? null : member.state();
+  }
+
+  @Override
+  public int getEngineCount() {
+    return 1;
+  }
+
+  @Override
+  public FailedCommit findFailedSecondaryCommit() {
+    return null;
   }
 
   @Override
@@ -216,7 +227,7 @@ final class FakeReplica implements MembershipLifecycle.Host {
                   putStartNanos + COMMIT_INTERVAL_NANOS - process.getNanos(), this::commitIfNeeded);
             } else if (!fenced) {
               closeLog();
-              membership.reportFenced();
+              membership.reportSealed(root.getLogId());
             }
           });
     }

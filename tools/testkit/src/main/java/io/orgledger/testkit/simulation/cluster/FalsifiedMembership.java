@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -110,11 +111,6 @@ final class FalsifiedMembership implements MembershipLifecycle {
   }
 
   @Override
-  public void reportFenced() {
-    delegate.reportFenced();
-  }
-
-  @Override
   public void countHeldRequest(long keyHash) {
     delegate.countHeldRequest(keyHash);
   }
@@ -145,6 +141,16 @@ final class FalsifiedMembership implements MembershipLifecycle {
 
     FilteringHost(Host engine) {
       this.engine = engine;
+    }
+
+    @Override
+    public int getEngineCount() {
+      return engine.getEngineCount();
+    }
+
+    @Override
+    public @Nullable FailedCommit findFailedSecondaryCommit() {
+      return engine.findFailedSecondaryCommit();
     }
 
     @Override

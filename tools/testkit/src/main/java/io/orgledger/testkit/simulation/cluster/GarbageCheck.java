@@ -66,7 +66,9 @@ public final class GarbageCheck {
 
   public @Nullable String findGarbageExceptSegments() {
     List<Long> liveLogIds =
-        cluster.getLiveReplicas().stream().map(SimulatedReplica::getLogId).toList();
+        cluster.getLiveReplicas().stream()
+            .flatMap(replica -> replica.getLogIds().stream())
+            .toList();
     for (Root root : audit.getRoots()) {
       boolean isLive = liveLogIds.contains(root.getLogId());
       if (!isLive && root.getState() != LogState.LOG_STATE_RETIRED) {
@@ -84,7 +86,7 @@ public final class GarbageCheck {
     Set<String> members = listObjects(ObjectNames.MEMBER_PREFIX);
     return members.size() == liveLogIds.size()
         ? null
-        : "the member objects of " + liveLogIds.size() + " replicas are " + members;
+        : "the member objects of " + liveLogIds.size() + " logs are " + members;
   }
 
   private @Nullable String findSegment(Predicate<String> filter) {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class SimulatedCluster {
   private @Nullable Supplier<Machine> machineSampler;
   private UnaryOperator<ClusterSettings> replicaSettings = UnaryOperator.identity();
   private Supplier<SimulatedRelease> releaseSampler = () -> SimulatedRelease.HOLDING;
+  private IntSupplier engineCountSampler = () -> 1;
   private @Nullable SimulatedClient javaClient;
   private double javaClientShare;
   private double deliveryFailureProbability;
@@ -142,6 +144,13 @@ public final class SimulatedCluster {
     releaseSampler = sampler;
   }
 
+  /**
+   * Gives each replica that starts later, at feature level 3, an engine count from {@code sampler}.
+   */
+  public void setEngineCountSampler(IntSupplier sampler) {
+    engineCountSampler = sampler;
+  }
+
   /** Gives each replica that starts later a cold JVM on a machine from {@code sampler}. */
   public void setMachineSampler(Supplier<Machine> sampler) {
     machineSampler = sampler;
@@ -176,6 +185,7 @@ public final class SimulatedCluster {
             process,
             replicaSettings.apply(settings),
             releaseSampler.get(),
+            engineCountSampler.getAsInt(),
             interceptor ->
                 Application.newBuilder()
                     .addAll(blockingCommands.createDefinitions(process, interceptor))

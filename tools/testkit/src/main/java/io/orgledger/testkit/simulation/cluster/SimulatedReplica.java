@@ -3,19 +3,25 @@ package io.orgledger.testkit.simulation.cluster;
 import io.orgledger.api.Application;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.embedded.EngineFactory;
+import io.orgledger.internal.engine.EngineAssembler;
 import io.orgledger.internal.engine.ReplicaNode;
 import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.InvocationInterceptor;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.ClientSession;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedThread;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One process that runs the production engine, membership, state and application runner. */
 public final class SimulatedReplica {
@@ -34,10 +41,13 @@ public final class SimulatedReplica {
   private final String name;
   private final SimulatedRelease release;
   private final SimulatedProcess process;
-  private final Metrics metrics = new Metrics();
+  private final List<EngineAssembler> assemblers = new ArrayList<>();
+  private final List<Metrics> metrics = new ArrayList<>();
+  private final List<MemoryBudget> budgets = new ArrayList<>();
+  private final List<SimulatedThread> secondaryThreads = new ArrayList<>();
   private final FalsifiedMembership membership;
   private final ReplicaNode engine;
-  private final MemoryBudget memory;
+
   private final Map<String, Long> heldRounds = new HashMap<>();
   private final List<Call> calls = new ArrayList<>();
   private Consumer<String> acquisitionListener = key -> {};
@@ -52,7 +62,14 @@ public final class SimulatedReplica {
       SimulatedProcess process,
       ClusterSettings settings,
       Application application) {
-    this(world, name, process, settings, SimulatedRelease.HOLDING, interceptor -> application);
+    this(
+        world,
+        name,
+        process,
+        settings,
+        SimulatedRelease.HOLDING,
+        /* engineCount= */ 1,
+        interceptor -> application);
   }
 
   SimulatedReplica(
@@ -61,42 +78,67 @@ public final class SimulatedReplica {
       SimulatedProcess process,
       ClusterSettings settings,
       SimulatedRelease release,
+      int engineCount,
       Function<InvocationInterceptor, Application> applicationFactory) {
     this.world = world;
     this.name = name;
     this.process = process;
-    memory = new MemoryBudget(settings.engine().memoryBytes());
+
     this.release = release;
     boolean isPrevious = release == SimulatedRelease.PREVIOUS;
     // It exits when it finds its root or its generation object in a frame of version 3.
     fatalErrorAllowed = isPrevious;
-    var factory =
-        new EngineFactory(
+    EngineFactory factory =
+        addEngine(
             process,
             isPrevious ? new PreviousReleaseStore(process.getStore()) : process.getStore(),
-            isPrevious ? new PreviousReleaseNetwork(process.getNetwork()) : process.getNetwork(),
-            metrics,
-            TimeSource.DEFAULT_MAX_SKEW);
+            settings,
+            applicationFactory);
+    boolean allowsSecondaries =
+        !isPrevious && process.getStore().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+    while (allowsSecondaries && assemblers.size() < engineCount) {
+      var thread = new SimulatedThread(process);
+      secondaryThreads.add(thread);
+      addEngine(thread, thread.openStore(), settings, applicationFactory);
+    }
     membership =
         new FalsifiedMembership(
             factory.createMembership(
+                isPrevious
+                    ? new PreviousReleaseNetwork(process.getNetwork())
+                    : process.getNetwork(),
                 settings
                     .createMembershipSettings(name, process.getAddress())
                     .withFeatureLevelHeld(release == SimulatedRelease.HOLDING)));
-    engine =
-        factory.createNode(
-            membership,
-            applicationFactory.apply(factory.getInterceptor()),
-            () -> process::execute,
-            ExecutionSettings.DEFAULT.withClusterRecord(() -> clusterRecord),
-            settings.engine(),
-            memory);
-    process.execute(
-        () -> factory.getInterceptor().quarantine().start(/* processId= */ 1, () -> {}));
+    engine = new ReplicaNode(membership, assemblers);
     process.execute(() -> engine.start(new Listener()));
     if (!isPrevious) {
       factory.createFeatureLevelMonitor(membership::getView, Duration.ZERO).start();
     }
+  }
+
+  /** Each engine gets the whole limits of {@code settings}, which are often tiny. */
+  private EngineFactory addEngine(
+      Scheduler thread,
+      ObjectStore store,
+      ClusterSettings settings,
+      Function<InvocationInterceptor, Application> applicationFactory) {
+    var engineMetrics = new Metrics();
+    var memory = new MemoryBudget(settings.engine().memoryBytes());
+    metrics.add(engineMetrics);
+    budgets.add(memory);
+    var factory = new EngineFactory(thread, store, engineMetrics, TimeSource.DEFAULT_MAX_SKEW);
+    assemblers.add(
+        factory.createAssembler(
+            thread::execute,
+            task -> thread.scheduleUrgently(0, task),
+            applicationFactory.apply(factory.getInterceptor()),
+            () -> process::execute,
+            ExecutionSettings.DEFAULT.withClusterRecord(() -> clusterRecord),
+            settings.engine(),
+            memory));
+    thread.execute(() -> factory.getInterceptor().quarantine().start(/* processId= */ 1, () -> {}));
+    return factory;
   }
 
   public SimulatedRelease getRelease() {
@@ -115,22 +157,39 @@ public final class SimulatedReplica {
     return process;
   }
 
+  /** Returns the budget of the primary engine. */
   public MemoryBudget getMemoryBudget() {
-    return memory;
+    return budgets.get(0);
+  }
+
+  public List<MemoryBudget> getMemoryBudgets() {
+    return budgets;
+  }
+
+  public List<SimulatedThread> getSecondaryThreads() {
+    return secondaryThreads;
   }
 
   public ReplicaNode getEngine() {
     return engine;
   }
 
-  /** Returns the replica's latest log, or 0 before the first. */
+  /** Returns the replica's latest primary log, or 0 before the first. */
   public long getLogId() {
     return membership.getLogId();
   }
 
+  /** Returns the latest log of each engine. */
+  public List<Long> getLogIds() {
+    return Stream.concat(Stream.of(getLogId()), LogIds.listSecondaryIds(getLogId()).stream())
+        .toList();
+  }
+
   /** Returns the sum of the metric series whose names start with {@code prefix}. */
   public long getMetric(String prefix) {
-    return metrics.getValues().subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+    return metrics.stream()
+        .flatMap(
+            own -> own.getValues().subMap(prefix, prefix + Character.MAX_VALUE).values().stream())
         .mapToLong(Long::longValue)
         .sum();
   }

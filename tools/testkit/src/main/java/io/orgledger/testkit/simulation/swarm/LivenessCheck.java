@@ -173,7 +173,10 @@ final class LivenessCheck {
 
   private @Nullable String findLeakedReservation() {
     for (SimulatedReplica replica : cluster.getLiveReplicas()) {
-      for (MemoryBudget.Account account : replica.getMemoryBudget().getAccounts()) {
+      for (MemoryBudget.Account account :
+          replica.getMemoryBudgets().stream()
+              .flatMap(memory -> memory.getAccounts().stream())
+              .toList()) {
         if (account.getHeldBytes() != 0) {
           return "memory: idle %s reserves %d bytes in account %s"
               .formatted(replica.getAddress(), account.getHeldBytes(), account.getName());
@@ -356,11 +359,12 @@ final class LivenessCheck {
       for (SimulatedReplica replica : cluster.getLiveReplicas()) {
         Member preferred =
             replica.getEngine().getView().getPlacement().findPreferredOwner(Text.computeHash(key));
-        boolean isHolder = replica.getLogId() == holderLogId;
+        boolean isHolder = replica.getLogIds().contains(holderLogId);
         if (preferred == null
             || (preferred.logId() != holderLogId && !audit.getHead(key).hasIdle())
             || replica.holdsKey(key) != isHolder
-            || audit.isListed(replica.getLogId(), key) != isHolder) {
+            || replica.getLogIds().stream()
+                .anyMatch(logId -> audit.isListed(logId, key) != (logId == holderLogId))) {
           return "promise 5: key=%s: %s holds, lists or places it differently from its head"
               .formatted(key, replica.getAddress());
         }

@@ -87,7 +87,7 @@ final class ReservationFaults {
 
   private void injectFault(long logId) {
     for (SimulatedReplica replica : cluster.getLiveReplicas()) {
-      if (replica.getLogId() == logId) {
+      if (replica.getLogIds().contains(logId)) {
         Kind kind = sampler.sampleElement(List.of(Kind.values()));
         world.traceEvent(() -> "reservation fault " + kind + " at " + replica.getAddress());
         switch (kind) {

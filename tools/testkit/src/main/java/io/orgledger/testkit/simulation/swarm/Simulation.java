@@ -81,6 +81,8 @@ public final class Simulation {
     featureLevel.start(processes);
     ZonalFaults zonal = new ZonalFaults(cluster, processes);
     zonal.start();
+    EngineFaults engines = new EngineFaults(cluster);
+    engines.start();
     BlockingFaults blocking = new BlockingFaults(cluster, sampler);
     FaultInjector faults = new FaultInjector(cluster, sampler, processes, blocking);
     LedgerRun ledger =
@@ -102,6 +104,7 @@ public final class Simulation {
     workload.stop();
     faults.stop();
     zonal.stop();
+    engines.stop();
     reservations.stop();
     featureLevel.stop();
     cluster.getWorld().getNetwork().setMaxLatency(MAX_HEALTHY_LATENCY);

@@ -133,7 +133,9 @@ final class Workload {
             .filter(
                 key ->
                     replica.holdsKey(key)
-                        && cluster.getAudit().getHead(key).getLogId() != replica.getLogId())
+                        && !replica
+                            .getLogIds()
+                            .contains(cluster.getAudit().getHead(key).getLogId()))
             .toList();
     if (!lostKeys.isEmpty()) {
       sendRead(replica, sampler.sampleElement(lostKeys));

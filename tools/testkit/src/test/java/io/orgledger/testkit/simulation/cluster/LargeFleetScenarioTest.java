@@ -250,7 +250,14 @@ class LargeFleetScenarioTest {
             Stream.concat(replicas.stream(), owners.stream())
                 .distinct()
                 .map(SimulatedReplica::getAddress)
-                .map(name -> new Member(name.hashCode(), name, 1, name, Member.State.JOINED))
+                .map(
+                    name ->
+                        new Member(
+                            Integer.toUnsignedLong(name.hashCode()),
+                            name,
+                            1,
+                            name,
+                            Member.State.JOINED))
                 .toList());
     Set<String> names =
         owners.stream().map(SimulatedReplica::getAddress).collect(Collectors.toSet());

@@ -53,7 +53,14 @@ final class Scenario {
     View view =
         new View(
             Stream.of(names)
-                .map(name -> new Member(name.hashCode(), name, 1, name, Member.State.JOINED))
+                .map(
+                    name ->
+                        new Member(
+                            Integer.toUnsignedLong(name.hashCode()),
+                            name,
+                            1,
+                            name,
+                            Member.State.JOINED))
                 .toList());
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> "key-" + index)
