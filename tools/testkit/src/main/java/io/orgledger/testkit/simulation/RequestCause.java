@@ -19,6 +19,8 @@ public enum RequestCause {
   /** Members, generations, the challenge, the quarantine list and the cluster's record. */
   MEMBERSHIP(false),
   CLOCK(false),
+  /** Interval objects and the partitions of the change history. */
+  HISTORY(false),
   /** Head puts that keep the round. */
   CHECKPOINTS(true),
   /** Flushes and merges of request ids. */

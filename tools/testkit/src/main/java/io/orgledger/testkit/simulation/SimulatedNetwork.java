@@ -100,6 +100,11 @@ public final class SimulatedNetwork {
     return messageCount.sum();
   }
 
+  /** Returns the number of connections to peers that {@code process} has opened and still has. */
+  public int countOutboundConnections(SimulatedProcess process) {
+    return process.getEndpoint().outboundAddresses.size();
+  }
+
   Endpoint createEndpoint(SimulatedProcess process) {
     return new Endpoint(process);
   }

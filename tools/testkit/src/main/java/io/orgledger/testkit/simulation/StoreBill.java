@@ -94,9 +94,16 @@ public final class StoreBill {
       case HEAD -> isPut && keepsRound(request) ? RequestCause.CHECKPOINTS : RequestCause.MOVES;
       case CREATION_MARKER -> RequestCause.CREATION_MARKERS;
       case PAGE -> classifyPageRequest(request);
-      case PEER_KEY, PROBE, OTHER ->
-          name.equals(ObjectNames.CLOCK) ? RequestCause.CLOCK : RequestCause.MEMBERSHIP;
+      case PEER_KEY, PROBE, OTHER -> classifyOtherName(name);
     };
+  }
+
+  private static RequestCause classifyOtherName(String name) {
+    if (name.startsWith(ObjectNames.INTERVAL_PREFIX)
+        || name.startsWith(ObjectNames.HISTORY_PREFIX)) {
+      return RequestCause.HISTORY;
+    }
+    return name.equals(ObjectNames.CLOCK) ? RequestCause.CLOCK : RequestCause.MEMBERSHIP;
   }
 
   private RequestCause classifyRootPut(StoreRequest put) {

@@ -93,9 +93,11 @@ public final class FleetSimulation {
       long peerMessageCount,
       long putCount,
       long getCount,
+      long listCount,
       long peakStoreRequestsPerSecond,
       Map<RequestCause, Double> dollarsPerMillionWrites,
       BusyProfile busyProfile,
+      FleetState endState,
       @Nullable Deploy deploy) {}
 
   private final SimulatedWorld world;
@@ -322,6 +324,7 @@ public final class FleetSimulation {
     long startMessageCount = world.getNetwork().getMessageCount();
     long startPutCount = world.getStore().getRequestCount(Method.PUT);
     long startGetCount = world.getStore().getRequestCount(Method.GET);
+    long startListCount = world.getStore().getRequestCount(Method.LIST);
     PhaseStatistics writes = load.startPhase();
     BusyProfile busyProfile = new BusyProfile(world, Long.MAX_VALUE);
     fleet.getReadyReplicas().forEach(replica -> busyProfile.addProcess(replica.getProcess()));
@@ -338,10 +341,12 @@ public final class FleetSimulation {
         world.getNetwork().getMessageCount() - startMessageCount,
         world.getStore().getRequestCount(Method.PUT) - startPutCount,
         world.getStore().getRequestCount(Method.GET) - startGetCount,
+        world.getStore().getRequestCount(Method.LIST) - startListCount,
         storeRate.stopSampling(),
         bill.getDollarsPerMillionWrites(
             (double) settings.replicaCount() * settings.writesPerReplicaSecond()),
         busyProfile,
+        FleetState.measureFleet(world, fleet),
         deploy);
   }
 }

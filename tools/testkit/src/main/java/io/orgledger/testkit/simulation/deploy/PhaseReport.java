@@ -34,7 +34,7 @@ public final class PhaseReport {
     text.append(
         String.format(
             Locale.ROOT,
-            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d peer messages, %d PUT, %d GET, at most %d store requests/s%n",
+            "%s, %.1f s: %d failed writes, %d over 300 ms, %d over 1 s; %d key moves, %d seals, %d peer messages, %d PUT, %d GET, %d LIST, at most %d store requests/s%n",
             phase.name(),
             phase.duration().toMillis() / 1e3,
             writes.getFailedWriteCount(),
@@ -45,8 +45,10 @@ public final class PhaseReport {
             phase.peerMessageCount(),
             phase.putCount(),
             phase.getCount(),
+            phase.listCount(),
             phase.peakStoreRequestsPerSecond()));
     appendCosts(phase.dollarsPerMillionWrites());
+    appendLine("at the end", phase.endState().toString());
     appendLatencies("all", writes.getAllWrites());
     appendLatencies("first second, failed keys", writes.getFaultWrites());
     appendLatencies("first second, other keys", writes.getOtherKeyWrites());
