@@ -28,6 +28,9 @@ final class ArchiveTask {
   /** A burst of hundreds of requests would take the thread from the writes. */
   private static final int MAINTENANCE_CONCURRENCY = 4;
 
+  /** A fleet of 1,000 puts 200 interval objects a second, which four requests cannot follow. */
+  private static final int MAX_SERIAL_READ_COUNT = 300;
+
   final Scheduler scheduler;
   final StoreClient store;
   private final Lifetime lifetime = new Lifetime();
@@ -120,6 +123,12 @@ final class ArchiveTask {
   <I, O> void mapAll(
       List<I> inputs, BiConsumer<I, Consumer<O>> action, Callback<List<O>> callback) {
     mapAll(inputs, defaultConcurrency, action, callback);
+  }
+
+  /** Returns the concurrency at which the reads of {@code objectCount} objects take about 6 s. */
+  int computeConcurrency(int objectCount) {
+    return Math.max(
+        defaultConcurrency, Math.min(READ_CONCURRENCY, objectCount / MAX_SERIAL_READ_COUNT));
   }
 
   <I, O> void mapAll(

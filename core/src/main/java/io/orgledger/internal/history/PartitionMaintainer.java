@@ -29,7 +29,7 @@ final class PartitionMaintainer {
   /** Empty interval objects are left for this many ingest delays, which spares an idle cluster. */
   private static final int IDLE_DELAY_FACTOR = 5;
 
-  /** Bounds the listing of the interval objects. */
+  /** Bounds the listing. Each log also has one object that no pass can ingest yet. */
   private static final int MAX_PENDING_OBJECT_COUNT = 1000;
 
   /** The steps of merges between two ingests; each record is merged twice. */
@@ -104,7 +104,8 @@ final class PartitionMaintainer {
     long delayNanos = settings.ingestDelayNanos() * (isIdle ? IDLE_DELAY_FACTOR : 1);
     return hasBacklog(intervals)
         || scheduler.getNanos() - delayStartNanos >= delayNanos
-        || pending.size() >= MAX_PENDING_OBJECT_COUNT
+        || pending.size() - pending.stream().mapToLong(Interval::getLogId).distinct().count()
+            >= MAX_PENDING_OBJECT_COUNT
         || stored.manifest().getPendingErasuresCount() > 0
         || intervals.stream()
             .anyMatch(interval -> interval.getHasErasure() && IntervalListing.hasContent(interval));

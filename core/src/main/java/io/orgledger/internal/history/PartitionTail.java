@@ -29,7 +29,9 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
    * The part of the tail to load.
    *
    * @param afterTime at least the manifest's end time
-   * @param maxBytes the stored size at which the tail ends before {@code maxEndTime}
+   * @param maxBytes the stored size at which the tail ends before {@code maxEndTime}. It omits the
+   *     objects that start by {@code afterTime}: every log has one, so in a large fleet those alone
+   *     would reach it, and the tail would advance by one object
    */
   record Range(long afterTime, long maxEndTime, long maxBytes) {}
 
@@ -44,8 +46,9 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
     long endTime = Math.min(range.maxEndTime(), listing.computeClosedTime(manifestTime, Set.of()));
     List<Interval> selected = new ArrayList<>();
     long totalBytes = 0;
+    List<Interval> pending = listing.listUsableObjects(range.afterTime());
     for (Interval interval :
-        listing.listUsableObjects(range.afterTime()).stream()
+        pending.stream()
             .filter(object -> IntervalListing.getSectionLength(object, partition) > 0)
             .sorted(Comparator.comparingLong(Interval::getAfterTime))
             .toList()) {
@@ -56,15 +59,18 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
         break;
       }
       selected.add(interval);
-      totalBytes +=
-          Math.max(
-              IntervalListing.getSectionLength(interval, partition),
-              Math.min(MIN_SECTION_BYTES, range.maxBytes() / 16));
+      if (interval.getAfterTime() > range.afterTime()) {
+        totalBytes +=
+            Math.max(
+                IntervalListing.getSectionLength(interval, partition),
+                Math.min(MIN_SECTION_BYTES, range.maxBytes() / 16));
+      }
     }
     long selectedTime = endTime;
     Set<Interval> placeholders = new HashSet<>();
     task.<Interval, StoredBlocks>mapAll(
         selected,
+        task.computeConcurrency(pending.size()),
         (interval, onRead) -> readSection(task, interval, partition, placeholders, onRead),
         sections -> {
           long closedTime = listing.computeClosedTime(manifestTime, placeholders);
