@@ -12,6 +12,7 @@ import io.orgledger.internal.peer.Overlay;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LoadReport;
 import io.orgledger.internal.store.FeatureLevel;
@@ -44,6 +45,7 @@ public final class Advertiser {
   private final RequestCounter requests = new RequestCounter();
   private final WeightController weights = new WeightController();
   private final HotKeySelector hotKeySelector = new HotKeySelector();
+  private final LoadClassifier classifier = new LoadClassifier();
   private final Metrics.Counter reductionCount;
   private final Metrics.Counter increaseCount;
   private @Nullable LoadSampler sampler;
@@ -122,20 +124,34 @@ public final class Advertiser {
             .setCpuPercent(period.cpuPercent())
             .setRequestsPerSecond((int) rates.requestsPerSecond())
             .build();
+    WeightController.Fleet fleet = describeFleet();
+    LoadClass loadClass =
+        classifier.finishPeriod(
+            period.cpuPercent(), fleet.computeMedian(LoadReport::getCpuPercent));
+    if (loadClass == LoadClass.BUSY && intended.loadClass() != LoadClass.BUSY) {
+      weights.onBecameBusy();
+    }
     if (settings.weight().isAdaptive() && localMember.getMember().state() == Member.State.JOINED) {
-      adaptWeight(period, rates.busiestKeys());
+      adaptWeight(period, fleet, rates.busiestKeys());
     }
     List<HotKey> hotKeys =
-        hotKeySelector.selectKeys(rates.busiestKeys(), period.cpuPercent(), this::isHotElsewhere);
+        hotKeySelector.selectKeys(rates.busiestKeys(), period, this::isHotElsewhere);
     double weight = settings.weight().configured();
     intended =
-        new Advertisement(0, weight, weight * weights.getFraction(), pinnedKeyHashes, hotKeys);
+        new Advertisement(
+            0, weight, weight * weights.getFraction(), pinnedKeyHashes, hotKeys, loadClass);
     publishIfChanged();
   }
 
-  private void adaptWeight(LoadSampler.Period period, List<KeyRate> busiestKeys) {
-    WeightController.Fleet fleet = describeFleet();
-    Decision decision = weights.finishPeriod(period, fleet);
+  private void adaptWeight(
+      LoadSampler.Period period, WeightController.Fleet fleet, List<KeyRate> busiestKeys) {
+    int peerRequestsPerSecond = fleet.computeMedian(LoadReport::getRequestsPerSecond);
+    List<Long> dominantKeyHashes =
+        busiestKeys.stream()
+            .filter(key -> key.requestsPerSecond() > PINNED_RATE_FACTOR * peerRequestsPerSecond)
+            .map(KeyRate::keyHash)
+            .toList();
+    Decision decision = weights.finishPeriod(period, fleet, !dominantKeyHashes.isEmpty());
     double fraction = weights.getFraction();
     if (decision == Decision.KEEP) {
       return;
@@ -143,7 +159,7 @@ public final class Advertiser {
     if (fraction == 1 || (decision != Decision.INCREASE && period.isShortOfCpu())) {
       pinnedKeyHashes = List.of();
     } else if (decision == Decision.REDUCE) {
-      pinKeys(busiestKeys, fleet.computeMedian(LoadReport::getRequestsPerSecond));
+      pinKeys(dominantKeyHashes);
     }
     (decision != Decision.INCREASE ? reductionCount : increaseCount).increment();
     LOGGER.info(
@@ -161,13 +177,9 @@ public final class Advertiser {
   }
 
   /** Earlier pins stay, since an overloaded thread may read no request for a whole period. */
-  private void pinKeys(List<KeyRate> busiestKeys, int peerRequestsPerSecond) {
-    Stream<Long> dominantKeyHashes =
-        busiestKeys.stream()
-            .filter(key -> key.requestsPerSecond() > PINNED_RATE_FACTOR * peerRequestsPerSecond)
-            .map(KeyRate::keyHash);
+  private void pinKeys(List<Long> dominantKeyHashes) {
     pinnedKeyHashes =
-        Stream.concat(dominantKeyHashes, pinnedKeyHashes.stream())
+        Stream.concat(dominantKeyHashes.stream(), pinnedKeyHashes.stream())
             .distinct()
             .limit(MAX_PINNED_KEY_COUNT)
             .toList();

@@ -24,8 +24,16 @@ final class HotKeySelector {
   /** A holder with spare CPU answers sooner without the hop. */
   private static final int MIN_CPU_PERCENT = 60;
 
+  /**
+   * A holder that packets saturate reads a sixth of its requests. Too few relays would each be
+   * saturated in turn, while too many only add to the pacing until their number falls.
+   */
+  private static final int SATURATED_RATE_FACTOR = 4;
+
   private static final int MAX_KEY_COUNT = 4;
-  private static final int MAX_RELAY_COUNT = 64;
+
+  /** Each relay adds 1.5 ms to the pacing of all. */
+  private static final int MAX_RELAY_COUNT = 32;
 
   /** Also covers a move of the key, until its new holder advertises it. */
   private static final int RETENTION_PERIOD_COUNT = 10;
@@ -40,19 +48,22 @@ final class HotKeySelector {
   }
 
   /** Returns the hot keys after one more period. {@code isHot} knows those of other members. */
-  List<HotKey> selectKeys(List<KeyRate> busiestKeys, int cpuPercent, LongPredicate isHot) {
+  List<HotKey> selectKeys(
+      List<KeyRate> busiestKeys, LoadSampler.Period period, LongPredicate isHot) {
     Map<Long, Integer> relayCountsByKeyHash = new LinkedHashMap<>();
     for (KeyRate key : busiestKeys) {
       boolean isNew =
-          key.requestsPerSecond() >= MIN_REQUESTS_PER_SECOND && cpuPercent >= MIN_CPU_PERCENT;
+          key.requestsPerSecond() >= MIN_REQUESTS_PER_SECOND
+              && period.cpuPercent() >= MIN_CPU_PERCENT;
+      boolean isUnderestimated =
+          period.isSaturated() && !entriesByKeyHash.containsKey(key.keyHash());
       if (entriesByKeyHash.size() < MAX_KEY_COUNT && (isNew || isHot.test(key.keyHash()))) {
         entriesByKeyHash.putIfAbsent(key.keyHash(), new Entry());
       }
+      double rate = key.requestsPerSecond() * (isUnderestimated ? SATURATED_RATE_FACTOR : 1);
       relayCountsByKeyHash.put(
           key.keyHash(),
-          (int)
-              Math.min(
-                  MAX_RELAY_COUNT, Math.ceil(key.requestsPerSecond() / REQUESTS_PER_RELAY_SECOND)));
+          (int) Math.min(MAX_RELAY_COUNT, Math.ceil(rate / REQUESTS_PER_RELAY_SECOND)));
     }
     entriesByKeyHash.forEach(
         (keyHash, entry) -> updateEntry(entry, relayCountsByKeyHash.getOrDefault(keyHash, 0)));

@@ -11,6 +11,9 @@ import java.util.function.DoubleSupplier;
 /**
  * Measures the queueing delay of the protocol thread with an empty task that a timer queues. Unlike
  * CPU time, that also shows a quota, a stolen core and the kernel's work on packets.
+ *
+ * <p>Periods end on whole seconds of the wall clock. All members then change their advertisements
+ * together, and share one wave of gossip and one new view each second, however many they are.
  */
 final class LoadSampler {
   /** The samples keep to this grid, so that they cover all phases of a 100 ms quota period. */
@@ -19,6 +22,8 @@ final class LoadSampler {
   private static final long PERIOD_NANOS = SECONDS.toNanos(1);
 
   private static final int MAX_STARVED_CPU_PERCENT = 30;
+
+  private static final int MIN_SATURATED_DELAY_MICROS = 50_000;
 
   private final Scheduler scheduler;
   private final Consumer<Period> listener;
@@ -33,6 +38,11 @@ final class LoadSampler {
 
   /** The samples of about a second, or one that took longer. */
   record Period(double seconds, int meanDelayMicros, int minDelayMicros, int cpuPercent) {
+    /** Returns whether requests arrive faster than the replica reads them. */
+    boolean isSaturated() {
+      return meanDelayMicros >= MIN_SATURATED_DELAY_MICROS && !isShortOfCpu();
+    }
+
     /** Returns whether a delay cannot come from the replica's own work. */
     boolean isShortOfCpu() {
       return cpuPercent <= MAX_STARVED_CPU_PERCENT;
@@ -47,6 +57,15 @@ final class LoadSampler {
     periodStartNanos = scheduler.getNanos();
     dueNanos = periodStartNanos;
     scheduleSample(periodStartNanos);
+    schedulePeriodEnd();
+  }
+
+  private void schedulePeriodEnd() {
+    long halfPeriodNanos = PERIOD_NANOS / 2;
+    long phaseNanos =
+        Math.floorMod(
+            MILLISECONDS.toNanos(scheduler.getWallMillis()) + halfPeriodNanos, PERIOD_NANOS);
+    scheduler.scheduleUrgently(halfPeriodNanos + PERIOD_NANOS - phaseNanos, this::finishPeriod);
   }
 
   /** The timer is urgent, so that periods end on time behind a backlog of seconds. */
@@ -74,9 +93,13 @@ final class LoadSampler {
             recordDelay();
           });
     }
+    scheduleSample(scheduler.getNanos());
+  }
+
+  private void finishPeriod() {
     long nowNanos = scheduler.getNanos();
-    scheduleSample(nowNanos);
-    if (sampleCount > 0 && nowNanos - periodStartNanos >= PERIOD_NANOS - SAMPLE_NANOS / 2) {
+    schedulePeriodEnd();
+    if (sampleCount > 0) {
       listener.accept(
           new Period(
               (nowNanos - periodStartNanos) / 1e9,

@@ -35,6 +35,9 @@ final class WeightController {
   private static final int MAX_PEER_CPU_PERCENT = 80;
   private static final double MAX_SHED_SHARE = 1.0 / 8;
 
+  /** Few members can have a dominant key, so even busy peers can take the other keys of those. */
+  private static final double MAX_NEGLIGIBLE_SHARE = 1.0 / 32;
+
   /** Outlasts a garbage collection, a pause and the takeovers after a crash. */
   private static final int OVERLOADED_PERIOD_COUNT = 3;
 
@@ -42,6 +45,9 @@ final class WeightController {
 
   /** Moving the keys of a reduction causes delay too. */
   private static final int SETTLING_PERIOD_COUNT = 4;
+
+  /** A busy replica loses its relayed keys and its stream's group, and drains their backlog. */
+  private static final int RELIEF_PERIOD_COUNT = 6;
 
   private static final int MIN_WAIT_PERIOD_COUNT = 30;
   private static final int MAX_WAIT_PERIOD_COUNT = 1920;
@@ -51,6 +57,7 @@ final class WeightController {
   private double fraction = 1;
   private boolean isWithdrawn;
   private long periodCount;
+  private long reliefEndPeriod;
   private int overloadedPeriodCount;
   private int starvedPeriodCount;
   private int calmPeriodCount;
@@ -107,17 +114,26 @@ final class WeightController {
     return isWithdrawn;
   }
 
-  Decision finishPeriod(LoadSampler.Period period, Fleet fleet) {
+  /** Postpones a reduction, since the work that moves without keys leaves first. */
+  void onBecameBusy() {
+    reliefEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
+  }
+
+  /** A replica that {@code hasDominantKey} and is saturated withdraws with its first reduction. */
+  Decision finishPeriod(LoadSampler.Period period, Fleet fleet, boolean hasDominantKey) {
     int delayMicros = period.meanDelayMicros();
     periodCount++;
     periodsSinceChange++;
     int peerDelayMicros = fleet.computeMedian(LoadReport::getQueueDelayMicros);
+    boolean isSaturated = delayMicros >= SATURATED_DELAY_MICROS;
+    boolean isFlooded = hasDominantKey && isSaturated;
+    boolean ignoresPeerLoad = isFlooded && fleet.ownShare() <= MAX_NEGLIGIBLE_SHARE;
     boolean isOverloaded =
         periodCount > WARM_UP_PERIOD_COUNT
             && !fleet.peerLoads().isEmpty()
             && !fleet.isRecovering()
-            && !fleet.hasManyOverloadedPeers()
-            && peerDelayMicros <= MAX_PEER_DELAY_MICROS
+            && (ignoresPeerLoad
+                || (!fleet.hasManyOverloadedPeers() && peerDelayMicros <= MAX_PEER_DELAY_MICROS))
             && delayMicros > Math.max(HIGH_DELAY_MICROS, MIN_DELAY_RATIO * peerDelayMicros);
     boolean isCalm =
         fleet.peerLoads().isEmpty()
@@ -140,14 +156,15 @@ final class WeightController {
       return Decision.REDUCE_AND_SEAL;
     }
     if (overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT && fraction > MIN_FRACTION) {
-      boolean isSaturated = delayMicros >= SATURATED_DELAY_MICROS;
       boolean isSettling =
           !wasLastChangeIncrease
               && periodsSinceChange < OVERLOADED_PERIOD_COUNT + SETTLING_PERIOD_COUNT;
-      double newFraction = Math.max(MIN_FRACTION, fraction / (isSaturated ? 4 : 2));
+      double factor = isFlooded ? WITHDRAWAL_FRACTION : isSaturated ? 1.0 / 4 : 1.0 / 2;
+      double newFraction = Math.max(MIN_FRACTION, fraction * factor);
       if ((isSettling && !isSaturated)
+          || (periodCount < reliefEndPeriod && !hasDominantKey)
           || !isWithinShedLimit(newFraction, fleet)
-          || !havePeersSpareCpu(newFraction, fleet)) {
+          || !(ignoresPeerLoad || havePeersSpareCpu(newFraction, fleet))) {
         return Decision.KEEP;
       }
       reduceFraction(newFraction);

@@ -11,6 +11,7 @@ import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Maintains this replica's share of the history's partitions. The maintainer of the first partition
@@ -118,11 +120,13 @@ public final class ArchiveMaintainer {
     }
   }
 
-  /** Partitions have no local state, so an even division matters more than a stable one. */
   private void assignPartitions() {
-    List<Long> logIds = view.get().getCandidates().stream().map(Member::logId).sorted().toList();
+    List<Member> members =
+        view.get().getCandidates().stream()
+            .sorted(Comparator.comparingLong(Member::logId))
+            .toList();
     for (int partition = 0; partition < HistoryNames.PARTITION_COUNT; partition++) {
-      if (!logIds.isEmpty() && logIds.get(partition % logIds.size()) == logId) {
+      if (!members.isEmpty() && selectMaintainer(members, partition).logId() == logId) {
         partitions.computeIfAbsent(
             partition,
             index -> new PartitionMaintainer(index, scheduler, store, settings, metrics));
@@ -130,6 +134,22 @@ public final class ArchiveMaintainer {
         partitions.remove(partition);
       }
     }
+  }
+
+  /**
+   * Partitions have no local state, so an even division matters more than a stable one. In a large
+   * fleet each has many candidates, and takes a fifth of a slow core from the one that it selects.
+   */
+  static Member selectMaintainer(List<Member> members, int partition) {
+    return IntStream.iterate(
+            partition % members.size(),
+            index -> index < members.size(),
+            index -> index + HistoryNames.PARTITION_COUNT)
+        .mapToObj(members::get)
+        .min(
+            Comparator.comparing((Member member) -> member.advertisement().isReduced())
+                .thenComparing(member -> member.advertisement().loadClass()))
+        .orElseThrow();
   }
 
   private void runDuePasses(List<Interval> intervals) {

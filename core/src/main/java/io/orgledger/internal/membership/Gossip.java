@@ -29,6 +29,9 @@ import java.util.Set;
 final class Gossip {
   private static final long FLUSH_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
+  /** When the fleet's load rises, a third of the members change their load classes. */
+  private static final long LOAD_CLASS_FLUSH_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   /** Tables differ for a moment while a change spreads, which needs no repair. */
   private static final int QUIET_TICKS = 3;
 
@@ -41,6 +44,7 @@ final class Gossip {
   private final Overlay overlay;
   private final PeerLinks links;
   private final Throttle flushThrottle;
+  private final Throttle loadClassThrottle;
   private final Metrics.Counter syncCounter;
   private final Map<Long, Member> pendingChanges = new LinkedHashMap<>();
 
@@ -66,6 +70,8 @@ final class Gossip {
     this.overlay = overlay;
     this.links = links;
     flushThrottle = new Throttle(scheduler, FLUSH_INTERVAL_NANOS, this::flushChanges);
+    loadClassThrottle =
+        new Throttle(scheduler, LOAD_CLASS_FLUSH_INTERVAL_NANOS, this::flushChanges);
     syncCounter = metrics.getCounter("member_syncs_total");
     table.addListener(this::onMemberChanged);
   }
@@ -173,6 +179,9 @@ final class Gossip {
     if (source == MemberTable.Source.FIRST_TABLE) {
       // The fleet has these states already.
       unannouncedLogIds.remove(member.logId());
+    } else if (source == MemberTable.Source.PEER_LOAD_CLASS) {
+      pendingChanges.put(member.logId(), member);
+      loadClassThrottle.requestRun();
     } else if (source != MemberTable.Source.LISTING) {
       spreadChange(member);
     } else if (member.state() == Member.State.STANDBY) {

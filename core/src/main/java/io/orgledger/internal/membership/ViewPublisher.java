@@ -23,6 +23,8 @@ final class ViewPublisher {
   /** Each new view makes the engine recompute the placement of its keys. */
   private static final long BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long LOAD_CLASS_BATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long RETIRED_RETENTION_NANOS = SECONDS.toNanos(30);
 
   private final Scheduler scheduler;
@@ -32,6 +34,7 @@ final class ViewPublisher {
   private final Map<Long, Member> members = new LinkedHashMap<>();
   private final List<Member> batch = new ArrayList<>();
   private final Throttle batchThrottle;
+  private final Throttle loadClassThrottle;
   private final Throttle notificationThrottle;
   private @Nullable View view;
 
@@ -46,6 +49,8 @@ final class ViewPublisher {
     this.table = table;
     this.settings = settings;
     batchThrottle = new Throttle(scheduler, BATCH_INTERVAL_NANOS, this::publishBatch);
+    loadClassThrottle =
+        new Throttle(scheduler, LOAD_CLASS_BATCH_INTERVAL_NANOS, this::publishBatch);
     notificationThrottle = new Throttle(scheduler, 0, onViewChanged);
     table.addListener(this::onMemberChanged);
   }
@@ -91,7 +96,11 @@ final class ViewPublisher {
 
   private void onMemberChanged(Member member, MemberTable.Source source) {
     long maxDelayNanos = settings.maxViewDelayNanos();
-    if (source != MemberTable.Source.PEER || member.logId() == localMember.getMember().logId()) {
+    if (source == MemberTable.Source.PEER_LOAD_CLASS) {
+      batch.add(member);
+      loadClassThrottle.requestRun();
+    } else if (source != MemberTable.Source.PEER
+        || member.logId() == localMember.getMember().logId()) {
       publish(member);
     } else if (maxDelayNanos > 0) {
       scheduler.schedule(scheduler.getRandom().nextLong(maxDelayNanos), () -> addToBatch(member));

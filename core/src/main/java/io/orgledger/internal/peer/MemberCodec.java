@@ -4,6 +4,7 @@ import static io.orgledger.internal.store.ObjectNames.formatLogId;
 
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.TargetPeriod;
 import io.orgledger.internal.proto.AdvertisementRecord;
@@ -41,6 +42,7 @@ public final class MemberCodec {
         .setConfiguredWeight(advertisement.configuredWeight())
         .setWeight(advertisement.weight())
         .addAllPinnedKeyHashes(advertisement.pinnedKeyHashes())
+        .setLoadClass(Integer.signum(advertisement.loadClass().compareTo(LoadClass.NORMAL)))
         .addAllHotKeys(
             advertisement.hotKeys().stream()
                 .map(
@@ -83,7 +85,12 @@ public final class MemberCodec {
             List.copyOf(record.getPinnedKeyHashesList()),
             record.getHotKeysList().stream()
                 .map(key -> new HotKey(key.getKeyHash(), key.getRelayCount()))
-                .toList());
+                .toList(),
+            decodeLoadClass(record.getLoadClass()));
+  }
+
+  private static LoadClass decodeLoadClass(int sign) {
+    return sign < 0 ? LoadClass.SPARE : sign > 0 ? LoadClass.BUSY : LoadClass.NORMAL;
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */

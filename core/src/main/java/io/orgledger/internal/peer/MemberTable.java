@@ -37,6 +37,8 @@ public final class MemberTable {
     /** This replica's own action, or a root that it read. */
     LOCAL,
     PEER,
+    /** Replaces PEER for a change of only the member's load class, which may spread slowly. */
+    PEER_LOAD_CLASS,
     /** The peer's table from which a new log learns the states of the listed members. */
     FIRST_TABLE,
     /** A member object, which proves that the log exists and says nothing about its state. */
@@ -153,9 +155,17 @@ public final class MemberTable {
     if (known != null && known.isLive() && !merged.isLive()) {
       addSecondaryLogs(logId, source);
     }
+    boolean isLoadClassChange =
+        source == Source.PEER && known != null && differsOnlyInLoadClass(merged, known);
     for (BiConsumer<Member, Source> listener : listeners) {
-      listener.accept(merged, source);
+      listener.accept(merged, isLoadClassChange ? Source.PEER_LOAD_CLASS : source);
     }
+  }
+
+  private static boolean differsOnlyInLoadClass(Member member, Member known) {
+    return member.withAdvertisement(known.advertisement()).equals(known)
+        && member.advertisement().hasSamePlacement(known.advertisement())
+        && member.advertisement().hotKeys().equals(known.advertisement().hotKeys());
   }
 
   /**

@@ -16,7 +16,8 @@ public record Advertisement(
     double configuredWeight,
     double weight,
     List<Long> pinnedKeyHashes,
-    List<HotKey> hotKeys) {
+    List<HotKey> hotKeys,
+    LoadClass loadClass) {
   public static final double DEFAULT_WEIGHT = 1;
   public static final double MIN_WEIGHT = 0.001;
   public static final double MAX_WEIGHT = 1000;
@@ -26,7 +27,7 @@ public record Advertisement(
   /** Returns the first advertisement of a log. */
   public static Advertisement of(double weight) {
     return new Advertisement(
-        weight == DEFAULT_WEIGHT ? 0 : 1, weight, weight, List.of(), List.of());
+        weight == DEFAULT_WEIGHT ? 0 : 1, weight, weight, List.of(), List.of(), LoadClass.NORMAL);
   }
 
   /** Returns whether the member has lowered its own weight. */
@@ -35,7 +36,8 @@ public record Advertisement(
   }
 
   public Advertisement withRevision(int newRevision) {
-    return new Advertisement(newRevision, configuredWeight, weight, pinnedKeyHashes, hotKeys);
+    return new Advertisement(
+        newRevision, configuredWeight, weight, pinnedKeyHashes, hotKeys, loadClass);
   }
 
   /** Returns whether a member scores equally for every key with this and with {@code other}. */

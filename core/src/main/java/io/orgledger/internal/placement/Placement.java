@@ -104,17 +104,6 @@ public final class Placement {
     return rank;
   }
 
-  /** Returns the {@code maxCount} members with the highest scores, or all, the highest first. */
-  public List<Member> listByScore(long keyHash, int maxCount) {
-    List<Member> ranked = new ArrayList<>();
-    for (Member member = findPreferredOwner(keyHash);
-        member != null && ranked.size() < maxCount;
-        member = findNextLower(keyHash, member)) {
-      ranked.add(member);
-    }
-    return ranked;
-  }
-
   /** Returns the member with the lowest score above that of {@code member}, or null. */
   @Nullable Member findNextHigher(long keyHash, Member member) {
     return findNext(keyHash, member, 1);

@@ -32,6 +32,7 @@ final class CallSweeper {
   private final PendingCalls pending;
   private final CallResponder responder;
   private final PeerOutbox outbox;
+  private final RelayTable relays;
   private final PrefetchHints hints;
   private final Consumer<Call> router;
   private final Metrics.Counter timeoutCount;
@@ -51,6 +52,7 @@ final class CallSweeper {
       PendingCalls pending,
       CallResponder responder,
       PeerOutbox outbox,
+      RelayTable relays,
       Consumer<Call> router,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -58,6 +60,7 @@ final class CallSweeper {
     this.pending = pending;
     this.responder = responder;
     this.outbox = outbox;
+    this.relays = relays;
     hints = new PrefetchHints(membership, pending, outbox);
     this.router = router;
     nextScanNanos = scheduler.getNanos();
@@ -110,7 +113,7 @@ final class CallSweeper {
         responder.expireCall(call, ErrorResponses.TIMEOUT, false);
       } else {
         unresponsiveLogIds.add(call.targetLogId);
-        if (nowNanos - call.sentNanos > RESEND_NANOS.getDelay(call.attempt - 1)) {
+        if (nowNanos - call.sentNanos > computeResendNanos(call)) {
           router.accept(call);
         }
       }
@@ -123,6 +126,11 @@ final class CallSweeper {
     hints.sendHints(unresponsiveLogIds);
     sweepScheduled = false;
     scheduleSweep();
+  }
+
+  /** Resends of a hot key with a backlog would multiply its load, and so sustain the backlog. */
+  private long computeResendNanos(Call call) {
+    return RESEND_NANOS.getDelay(call.attempt - 1) + 2 * relays.getRoundTripNanos(call.keyHash);
   }
 
   private void scanNoLaterThan(long nanos) {

@@ -4,18 +4,23 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The hot keys of the view, and their relays. In a large fleet each link has too few forwards of a
- * key to combine them, so they go through the members that rank next for the key
+ * key to combine them, so they go through relays. The members that are not busy form one list, of
+ * which each hot key takes the next range, so none relays for two keys while another is free.
+ * Relays have no state, and views that differ cost only packets
  * (journal/decisions/ownership/hot-keys.md).
  */
 final class RelayTable {
@@ -32,13 +37,15 @@ final class RelayTable {
   /** Overrides that maximum, since more packets would saturate the holder. */
   private static final long MIN_PACING_NANOS_PER_LINK = MICROSECONDS.toNanos(1500);
 
+  private static final long MAX_BACKLOG_PACING_NANOS = MILLISECONDS.toNanos(150);
+
   /** Of all links together, so that an excess waits where queue limits can refuse it. */
   private static final int TOTAL_WINDOW_COUNT = 2048;
 
   private static final int MIN_WINDOW_COUNT = 48;
 
   private final Scheduler scheduler;
-  private final Membership membership;
+  private final LongPredicate isSuspected;
   private final Map<Long, Entry> entriesByKeyHash = new HashMap<>();
 
   /** The smoothed queueing delays of the relays, from their answers. */
@@ -51,21 +58,31 @@ final class RelayTable {
     private int relayCount;
     private BulkLanes.Limits limits = BulkLanes.Limits.HEAVY_KEY;
     private long relayedUntilNanos;
-    private @Nullable List<Member> relays;
+    private List<Member> relays = List.of();
 
+    /** The decaying maximum of the time from a forward to its answer. */
+    private long roundTripNanos;
+
+    /** The smoothed time that forwards to the holder and their answers spend in queues. */
+    private long holderDelayNanos;
+
+    /** A holder with a backlog gets fewer and larger packets, until it has CPU to spare. */
     BulkLanes.Limits getLimits() {
-      return limits;
+      long pacingNanos = Math.min(MAX_BACKLOG_PACING_NANOS, 2 * holderDelayNanos);
+      return pacingNanos > limits.pacingNanos()
+          ? new BulkLanes.Limits(pacingNanos, limits.windowCount())
+          : limits;
     }
   }
 
-  RelayTable(Scheduler scheduler, Membership membership) {
+  RelayTable(Scheduler scheduler, LongPredicate isSuspected) {
     this.scheduler = scheduler;
-    this.membership = membership;
+    this.isSuspected = isSuspected;
   }
 
-  void onViewChanged() {
-    view = membership.getView();
-    entriesByKeyHash.clear();
+  void onViewChanged(View newView) {
+    view = newView;
+    entriesByKeyHash.values().forEach(entry -> entry.relayCount = 0);
     delaysByLogId.keySet().removeIf(logId -> !view.isLive(logId));
     // A former holder's advertisement covers the time until the new holder has measured the key.
     for (Member member : view.getMembers()) {
@@ -73,10 +90,29 @@ final class RelayTable {
         if (member.state() != Member.State.RETIRED) {
           Entry entry = entriesByKeyHash.computeIfAbsent(key.keyHash(), unused -> new Entry());
           entry.relayCount = Math.max(entry.relayCount, key.relayCount());
-          entry.limits = computeLimits(entry.relayCount);
-          entry.relayedUntilNanos = scheduler.getNanos();
         }
       }
+    }
+    entriesByKeyHash.values().removeIf(entry -> entry.relayCount == 0);
+    if (!entriesByKeyHash.isEmpty()) {
+      assignRelays();
+    }
+  }
+
+  private void assignRelays() {
+    List<Member> members =
+        isFleetSmall()
+            ? List.of()
+            : view.getCandidates().stream().filter(RelayTable::mayRelay).toList();
+    int startIndex = 0;
+    for (Entry entry : new TreeMap<>(entriesByKeyHash).values()) {
+      entry.limits = computeLimits(entry.relayCount);
+      entry.relayedUntilNanos = scheduler.getNanos();
+      entry.relays =
+          IntStream.range(startIndex, startIndex + Math.min(entry.relayCount, members.size()))
+              .mapToObj(index -> members.get(index % members.size()))
+              .toList();
+      startIndex += entry.relays.size();
     }
   }
 
@@ -105,28 +141,21 @@ final class RelayTable {
   @Nullable Member selectRelay(long keyHash, Member route, long localLogId) {
     Entry entry = findHotKey(keyHash);
     long nowNanos = scheduler.getEventNanos();
-    if (entry == null || isFleetSmall() || entry.relayedUntilNanos - nowNanos > MAX_BURST_NANOS) {
-      return null;
-    }
-    if (entry.relays == null) {
-      List<Member> relays =
-          view.getPlacement()
-              .selectMembers(member -> mayRelay(member) && member.logId() != route.logId())
-              .listByScore(keyHash, entry.relayCount);
-      entry.relays =
-          relays.stream().anyMatch(member -> member.logId() == localLogId) ? List.of() : relays;
-    }
-    if (entry.relays.isEmpty()) {
+    if (entry == null
+        || entry.relays.isEmpty()
+        || entry.relayedUntilNanos - nowNanos > MAX_BURST_NANOS
+        || entry.relays.stream().anyMatch(member -> member.logId() == localLogId)) {
       return null;
     }
     entry.relayedUntilNanos =
         nowNanos + Math.max(0, entry.relayedUntilNanos - nowNanos) + RELAYED_FORWARD_NANOS;
     Member relay = selectFasterOfTwo(entry.relays);
-    return membership.isSuspected(relay.logId()) ? null : relay;
+    return relay.logId() == route.logId() || isSuspected.test(relay.logId()) ? null : relay;
   }
 
   private static boolean mayRelay(Member member) {
     return member.state() == Member.State.JOINED
+        && member.advertisement().loadClass() != LoadClass.BUSY
         && !member.advertisement().isReduced()
         && member.advertisement().hotKeys().isEmpty();
   }
@@ -143,8 +172,29 @@ final class RelayTable {
     return isFirstFaster ? first : second;
   }
 
-  /** Records the time that a forward and its answer spent in queues on the way to a relay. */
-  void recordDelay(long relayLogId, long delayNanos) {
-    delaysByLogId.merge(relayLogId, delayNanos, (previous, latest) -> (previous + latest) / 2);
+  /**
+   * Records the answer to the latest attempt of {@code call}, which the peer served in {@code
+   * serviceNanos}.
+   */
+  void recordAnswer(Call call, long serviceNanos, long nowNanos) {
+    Entry entry = findHotKey(call.keyHash);
+    if (entry == null) {
+      return;
+    }
+    long delayNanos = nowNanos - call.sentNanos - serviceNanos;
+    if (call.hop == Call.Hop.RELAY) {
+      delaysByLogId.merge(
+          call.targetLogId, delayNanos, (previous, latest) -> (previous + latest) / 2);
+    } else {
+      entry.holderDelayNanos += (delayNanos - entry.holderDelayNanos) / 16;
+    }
+    entry.roundTripNanos =
+        Math.max(nowNanos - call.routedNanos, entry.roundTripNanos - entry.roundTripNanos / 16);
+  }
+
+  /** Returns the time for which a hot key's recent forwards have waited, or 0 for another key. */
+  long getRoundTripNanos(long keyHash) {
+    Entry entry = findHotKey(keyHash);
+    return entry == null ? 0 : entry.roundTripNanos;
   }
 }

@@ -84,7 +84,7 @@ public final class Router {
             scheduler, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
     this.membership = membership;
     outbox = new PeerOutbox(scheduler, this::sendMessage);
-    relays = new RelayTable(scheduler, membership);
+    relays = new RelayTable(scheduler, membership::isSuspected);
     lanes = new BulkLanes(scheduler, outbox, this::sendForward);
     relayedCount = metrics.getCounter("relayed_forwards_total");
     pending = new PendingCalls(memory);
@@ -98,7 +98,8 @@ public final class Router {
 
     explainTimeouts = new ExplainTimeoutHandler(scheduler, metrics.getProblems(), responder);
     sweeper =
-        new CallSweeper(scheduler, membership, pending, responder, outbox, this::route, metrics);
+        new CallSweeper(
+            scheduler, membership, pending, responder, outbox, relays, this::route, metrics);
     metrics.setGauge("pending_requests", pending::getCount);
   }
 
@@ -167,7 +168,7 @@ public final class Router {
   /** Routes again the calls that were sent to a log that has since been sealed. */
   public void onViewChanged() {
     admission.onViewChanged(membership.getView());
-    relays.onViewChanged();
+    relays.onViewChanged(membership.getView());
     lanes.onViewChanged(membership.getView());
     pending
         .selectCalls(call -> call.hasTarget() && !membership.getView().isLive(call.targetLogId))
@@ -460,9 +461,7 @@ public final class Router {
     if (latest) {
       long serviceNanos = MILLISECONDS.toNanos(answer.getServiceMillis());
       admission.recordAnswer(call, serviceNanos, nowNanos);
-      if (call.hop == Hop.RELAY) {
-        relays.recordDelay(call.targetLogId, nowNanos - call.sentNanos - serviceNanos);
-      }
+      relays.recordAnswer(call, serviceNanos, nowNanos);
     }
     if (latest && answer.getRetry()) {
       if (localKeys != null && localKeys.onHolderRefusal(call.getKey(), call.targetLogId)) {

@@ -107,9 +107,15 @@ final class WriterSelector {
     List<Candidate> candidates = new ArrayList<>(listRetainedWriters(load));
     // The log's own writer accepts it at any load.
     rankMembers().stream()
-        .filter(member -> member.logId() == logId || load.isWithinGrantLimit(settings))
+        .filter(member -> member.logId() == logId || hasCapacity(member.logId(), load))
         .forEach(candidates::add);
     return candidates;
+  }
+
+  /** A large fleet has more full streams than a move has candidates. */
+  private boolean hasCapacity(long writerLogId, GroupLoad load) {
+    Entry entry = entriesByLogId.get(writerLogId);
+    return (entry == null ? load : getLoad(entry.status()).add(load)).isWithinGrantLimit(settings);
   }
 
   /**
@@ -143,7 +149,8 @@ final class WriterSelector {
   }
 
   /**
-   * Overloaded members come last, after the joining ones, which compile code and take keys over.
+   * Overloaded members come last, after the joining ones, which compile code and take keys over. A
+   * group takes about half of a slow core, so members with spare CPU come first.
    */
   private List<Candidate> rankMembers() {
     return peers.getView().getMembers().stream()
@@ -151,6 +158,7 @@ final class WriterSelector {
         .sorted(
             Comparator.comparing((Member member) -> member.advertisement().isReduced())
                 .thenComparing(member -> member.state() != Member.State.JOINED)
+                .thenComparing(member -> member.advertisement().loadClass())
                 .thenComparingLong(
                     member -> Text.computeHash(settings.zone() + "/" + member.name())))
         .map(

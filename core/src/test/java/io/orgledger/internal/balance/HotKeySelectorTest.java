@@ -13,6 +13,7 @@ class HotKeySelectorTest {
   private final RequestCounter counter = new RequestCounter();
   private final HotKeySelector selector = new HotKeySelector();
   private final SplittableRandom random = new SplittableRandom(1);
+  private int delayMicros;
 
   @Test
   void selectsKeyOnlyOnBusyHolderUnlessItIsHotAlready() {
@@ -35,6 +36,16 @@ class HotKeySelectorTest {
     assertThat(runPeriod(0, 30, true)).isEmpty();
   }
 
+  @Test
+  void startsWithMoreRelaysIfHolderCannotReadAllRequests() {
+    delayMicros = 80_000;
+
+    for (int period = 0; period < 2; period++) {
+      assertThat(runPeriod(1200, /* cpuPercent= */ 100, /* isHot= */ false))
+          .containsExactly(new HotKey(KEY_HASH, 20));
+    }
+  }
+
   /** Serves the key beside at least 5,000 requests for other keys. */
   private List<HotKey> runPeriod(int requestCount, int cpuPercent, boolean isHot) {
     for (int index = 0; index < 5000; index++) {
@@ -42,6 +53,9 @@ class HotKeySelectorTest {
       counter.countRequest(random.nextLong());
     }
     var rates = counter.finishPeriod(1, HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
-    return selector.selectKeys(rates.busiestKeys(), cpuPercent, keyHash -> isHot);
+    return selector.selectKeys(
+        rates.busiestKeys(),
+        new LoadSampler.Period(1, delayMicros, 0, cpuPercent),
+        keyHash -> isHot);
   }
 }

@@ -23,6 +23,8 @@ class WeightControllerTest {
     runPeriods(1, IDLE_FLEET, fraction -> 1);
   }
 
+  private boolean hasDominantKey;
+
   @Test
   void ignoresDelayOfTwoPeriods() {
     for (int count = 0; count < 10; count++) {
@@ -83,7 +85,7 @@ class WeightControllerTest {
     var starved = new LoadSampler.Period(1, 600_000, 200_000, /* cpuPercent= */ 10);
     List<Decision> decisions = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
-      decisions.add(controller.finishPeriod(starved, IDLE_FLEET));
+      decisions.add(controller.finishPeriod(starved, IDLE_FLEET, hasDominantKey));
     }
     assertThat(decisions).filteredOn(Decision.KEEP::equals).hasSize(19);
     assertThat(decisions.get(2)).isEqualTo(Decision.REDUCE_AND_SEAL);
@@ -95,12 +97,44 @@ class WeightControllerTest {
     assertThat(controller.isWithdrawn()).isFalse();
   }
 
+  @Test
+  void keepsWeightIfOverloadEndsWithItsRelayedKeys() {
+    runPeriods(40, IDLE_FLEET, fraction -> 1);
+    controller.onBecameBusy();
+
+    assertThat(runPeriods(5, IDLE_FLEET, fraction -> 200)).isEmpty();
+    assertThat(runPeriods(20, IDLE_FLEET, fraction -> 1)).isEmpty();
+  }
+
+  @Test
+  void withdrawsWithFirstReductionIfSaturatedByDominantKey() {
+    runPeriods(40, IDLE_FLEET, fraction -> 1);
+    controller.onBecameBusy();
+    hasDominantKey = true;
+
+    assertThat(runPeriods(3, IDLE_FLEET, fraction -> 200)).hasSize(1);
+    assertThat(controller.isWithdrawn()).isTrue();
+  }
+
+  @Test
+  void shedsOntoBusyPeersOnlyForDominantKeyInLargeFleet() {
+    List<LoadReport> peerLoads = createFleet(30, 90, 0).peerLoads();
+    var largeFleet = new Fleet(peerLoads, 1.0 / 400, 0, /* isRecovering= */ false);
+    var smallFleet = new Fleet(peerLoads, 1.0 / 3, 0, /* isRecovering= */ false);
+
+    assertThat(runPeriods(60, largeFleet, fraction -> 500)).isEmpty();
+    hasDominantKey = true;
+    assertThat(runPeriods(60, smallFleet, fraction -> 500)).isEmpty();
+    assertThat(runPeriods(3, largeFleet, fraction -> 500)).hasSize(1);
+  }
+
   /** Returns the periods in which the fraction changed. The replica has a whole core. */
   private List<Integer> runPeriods(int count, Fleet fleet, DoubleUnaryOperator delayMillis) {
     List<Integer> changes = new ArrayList<>();
     for (int period = 0; period < count; period++) {
       int micros = (int) (1000 * delayMillis.applyAsDouble(controller.getFraction()));
-      if (controller.finishPeriod(new LoadSampler.Period(1, micros, micros, 100), fleet)
+      if (controller.finishPeriod(
+              new LoadSampler.Period(1, micros, micros, 100), fleet, hasDominantKey)
           != Decision.KEEP) {
         changes.add(period);
       }

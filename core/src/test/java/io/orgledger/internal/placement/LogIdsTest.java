@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LogIdsTest {
@@ -49,7 +50,12 @@ class LogIdsTest {
       assertThat(target.name()).isEqualTo(single.findTarget(hash).name());
       assertThat(LogIds.getEngineIndex(target.logId()))
           .isEqualTo(LogIds.selectEngine(hash, LogIds.getEngineCount(target.logId())));
-      assertThat(mixed.getPlacement().listByScore(hash, 8)).hasSize(3);
+      assertThat(
+              Stream.iterate(
+                  target,
+                  member -> member != null,
+                  member -> mixed.getPlacement().findNextLower(hash, member)))
+          .hasSize(3);
     }
   }
 

@@ -71,7 +71,11 @@ class WeightedPlacementTest {
     List<Long> pinned = LongStream.of(KEY_HASHES).limit(20).boxed().toList();
     List<Member> members = new ArrayList<>(createView(1, 1, 1).getMembers());
     members.set(
-        1, members.get(1).withAdvertisement(new Advertisement(2, 1, 0.001, pinned, List.of())));
+        1,
+        members
+            .get(1)
+            .withAdvertisement(
+                new Advertisement(2, 1, 0.001, pinned, List.of(), LoadClass.NORMAL)));
     View view = new View(members);
 
     assertThat(pinned).allMatch(hash -> view.findRoute(hash).name().equals("replica-1"));

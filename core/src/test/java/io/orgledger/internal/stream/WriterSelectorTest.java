@@ -3,12 +3,16 @@ package io.orgledger.internal.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.ManualScheduler;
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.Member.State;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.WriterStatus;
 import io.orgledger.internal.stream.WriterSelector.Candidate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,12 +61,54 @@ class WriterSelectorTest {
     assertThat(getLogIds(selector.listBetterWriters(2, LOAD))).startsWith(3L).doesNotContain(2L);
   }
 
-  /** The members have the log ids 1, 2 and so on. */
+  @Test
+  void asksMembersInOrderOfLoadClass() {
+    List<Member> members = createMembers(State.JOINED, State.JOINED, State.JOINED, State.JOINED);
+    for (int spareIndex = 0; spareIndex < members.size(); spareIndex++) {
+      int busyIndex = (spareIndex + 1) % members.size();
+      List<Member> classified = new ArrayList<>(members);
+      classified.set(spareIndex, withLoadClass(members.get(spareIndex), LoadClass.SPARE));
+      classified.set(busyIndex, withLoadClass(members.get(busyIndex), LoadClass.BUSY));
+
+      assertThat(getLogIds(createSelector(classified).listAllWriters(LOAD)))
+          .startsWith(spareIndex + 1L)
+          .endsWith(busyIndex + 1L);
+    }
+  }
+
+  @Test
+  void movesFromBusyWriterToNewOneAmongSixtyFullStreams() {
+    WriterSelector selector =
+        createSelector(Collections.nCopies(100, State.JOINED).toArray(State[]::new));
+    List<Long> order = new ArrayList<>(getLogIds(selector.listAllWriters(LOAD)));
+    order.remove(OWN_LOG_ID);
+    for (int index = 0; index < 60; index++) {
+      selector.recordStatus(
+          createStatus(order.get(index), index)
+              .setWritesPerSecond(10_000)
+              .setBusy(index == 0)
+              .build());
+    }
+
+    assertThat(getLogIds(selector.listBetterWriters(order.get(0), LOAD))).contains(order.get(60));
+  }
+
+  private static Member withLoadClass(Member member, LoadClass loadClass) {
+    return member.withAdvertisement(new Advertisement(1, 1, 1, List.of(), List.of(), loadClass));
+  }
+
   private static WriterSelector createSelector(State... states) {
-    List<Member> members =
-        IntStream.range(0, states.length)
-            .mapToObj(index -> new Member(index + 1L, "r" + index, 1, "r" + index, states[index]))
-            .toList();
+    return createSelector(createMembers(states));
+  }
+
+  /** The members have the log ids 1, 2 and so on. */
+  private static List<Member> createMembers(State... states) {
+    return IntStream.range(0, states.length)
+        .mapToObj(index -> new Member(index + 1L, "r" + index, 1, "r" + index, states[index]))
+        .toList();
+  }
+
+  private static WriterSelector createSelector(List<Member> members) {
     return new WriterSelector(
         OWN_LOG_ID,
         new ManualScheduler(),

@@ -4,6 +4,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
@@ -394,6 +395,7 @@ final class FaultInjector {
         /* configuredWeight= */ 1,
         random.nextBoolean() ? 1 : 0.5,
         random.nextInt(4) == 0 ? List.of(keyHash) : List.of(),
-        random.nextInt(3) == 0 ? List.of(new HotKey(keyHash, 1 + random.nextInt(2))) : List.of());
+        random.nextInt(3) == 0 ? List.of(new HotKey(keyHash, 1 + random.nextInt(2))) : List.of(),
+        LoadClass.values()[random.nextInt(LoadClass.values().length)]);
   }
 }

@@ -2,11 +2,11 @@ package io.orgledger.testkit.simulation.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.internal.base.Text;
-import io.orgledger.internal.placement.Member;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,14 +21,14 @@ class HotKeyFleetTest {
   void relaysOnlyHotKeyAndSurvivesCrashesOfRelayAndHolder() {
     simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.ONE));
     simulation.runSteadyLoad(Duration.ofSeconds(4));
-    long holderBusyNanos = findByRank(0).getProcess().getBusyNanos();
+    long holderBusyNanos = findHolder().getProcess().getBusyNanos();
     Phase steady = simulation.runSteadyLoad(Duration.ofSeconds(2));
-    assertThat(findByRank(0).getProcess().getBusyNanos() - holderBusyNanos)
+    assertThat(findHolder().getProcess().getBusyNanos() - holderBusyNanos)
         .isLessThan(Duration.ofMillis(1200).toNanos());
 
-    findByRank(1).getProcess().crash();
+    findRelay().getProcess().crash();
     Phase relayCrash = simulation.runSteadyLoad(Duration.ofSeconds(2));
-    findByRank(0).getProcess().crash();
+    findHolder().getProcess().crash();
     Phase holderCrash = simulation.runSteadyLoad(Duration.ofSeconds(3));
     Phase afterCrashes = simulation.runSteadyLoad(Duration.ofSeconds(2));
 
@@ -49,23 +49,33 @@ class HotKeyFleetTest {
         .allMatch(phase -> phase.writes().getFailedWriteCount() == 0);
   }
 
+  @Test
+  void recoversFromStepToNineThousandWritesPerSecond() {
+    simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.ONE));
+    simulation.setWritesPerReplicaSecond(225);
+    Phase step = simulation.runSteadyLoad(Duration.ofSeconds(8));
+    Phase steady = simulation.runSteadyLoad(Duration.ofSeconds(2));
+    simulation.finish();
+
+    assertThat(step.writes().getFailedWriteCount()).isZero();
+    assertThat(getP99Millis(steady)).isLessThan(200);
+  }
+
   private static long getP99Millis(Phase phase) {
     return phase.writes().getAllWrites().getPercentileMillis(99);
   }
 
-  private SimulatedReplica findByRank(int rank) {
-    List<SimulatedReplica> replicas = simulation.getLiveReplicas();
-    Member member =
-        replicas
-            .get(0)
-            .getEngine()
-            .getView()
-            .getPlacement()
-            .listByScore(Text.computeHash(KeyNames.formatKey(0)), rank + 1)
-            .get(rank);
-    return replicas.stream()
-        .filter(replica -> replica.getLogId() == member.logId())
+  private SimulatedReplica findHolder() {
+    return simulation.getLiveReplicas().stream()
+        .filter(replica -> replica.holdsKey(KeyNames.formatKey(0)))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** A relay forwards its own callers' writes and those of its peers. */
+  private SimulatedReplica findRelay() {
+    return Collections.max(
+        simulation.getLiveReplicas(),
+        Comparator.comparingLong(replica -> replica.getMetric("forwards_total")));
   }
 }

@@ -1,0 +1,11 @@
+package io.orgledger.internal.placement;
+
+/**
+ * A member's CPU load relative to its peers'. It selects members for work that any member can do,
+ * and places no key. Declared from the lowest load to the highest.
+ */
+public enum LoadClass {
+  SPARE,
+  NORMAL,
+  BUSY
+}
