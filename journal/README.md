@@ -22,6 +22,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [log-layout](decisions/commit/log-layout.md) | Runs are written from memory, never read back | Current |
 | [log-writer-split](decisions/commit/log-writer-split.md) | The parts of the commit path, and the assertions of the stream | Current |
 | [slot-timing](decisions/commit/slot-timing.md) | The slot interval follows the load of a group | Current |
+| [segment-size](decisions/commit/segment-size.md) | Holders compress each batch of a stream as a whole | Current |
 | [busy-writer](decisions/commit/busy-writer.md) | Stream messages are urgent, and holders leave a busy writer; it has no thread of its own | Current |
 | [zonal-latency](decisions/commit/zonal-latency.md) | Zonal slots of 5 ms or more by CPU load; no regional request for reads or meters | Current |
 | [writer-choice](decisions/commit/writer-choice.md) | Stream writers announce their load, and surplus streams merge | Current |

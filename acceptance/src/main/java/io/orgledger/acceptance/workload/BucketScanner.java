@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Json;
+import io.orgledger.harness.ZstdFrames;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +94,7 @@ final class BucketScanner {
           shard.client().getObjectAsBytes(get -> get.bucket(shard.bucket()).key(object.key()));
       Set<String> markers =
           MARKER
-              .matcher(content.asString(ISO_8859_1))
+              .matcher(new String(ZstdFrames.expandFrames(content.asByteArrayUnsafe()), ISO_8859_1))
               .results()
               .map(MatchResult::group)
               .collect(Collectors.toSet());

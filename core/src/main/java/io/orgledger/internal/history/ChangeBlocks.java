@@ -1,12 +1,10 @@
 package io.orgledger.internal.history;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.ChangeBlock;
 import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.store.Compression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
@@ -16,52 +14,26 @@ import java.util.List;
 
 /** Compresses packed records into blocks. In an object, each block is a length and a frame. */
 public final class ChangeBlocks {
-  /** Higher levels save under a tenth of the bytes, for over twice the time. */
-  private static final int COMPRESSION_LEVEL = 1;
-
   /** Above a write's input, result, and new and old values together. */
   private static final int MAX_BLOCK_BYTES = 128 << 20;
 
   private ChangeBlocks() {}
 
-  /** Loads the native library, which would otherwise delay or fail the first commit. */
-  static void loadLibrary() {
-    Native.load();
-  }
-
   static ChangeBlock compressRecords(WireBuffer records) {
-    byte[] output = new byte[(int) Zstd.compressBound(records.getLength())];
-    long length =
-        Zstd.compressByteArray(
-            output,
-            0,
-            output.length,
-            records.getArray(),
-            0,
-            records.getLength(),
-            COMPRESSION_LEVEL);
     return ChangeBlock.newBuilder()
         .setLength(records.getLength())
-        .setCompressed(ByteString.copyFrom(output, 0, (int) length))
+        .setCompressed(Compression.compressBytes(records.getArray(), records.getLength()))
         .build();
   }
 
   /** Returns the packed records of {@code block}; {@code objectName} appears in error messages. */
   public static byte[] decompressBlock(String objectName, ChangeBlock block)
       throws CorruptObjectException {
-    if (Integer.compareUnsigned(block.getLength(), MAX_BLOCK_BYTES) > 0) {
-      throw new CorruptObjectException(objectName, "a block has length " + block.getLength());
-    }
-    byte[] records = new byte[block.getLength()];
-    try {
-      long length = Zstd.decompress(records, block.getCompressed().toByteArray());
-      if (length != records.length) {
-        throw new CorruptObjectException(
-            objectName, "a block has " + length + " bytes, expected " + records.length);
-      }
-    } catch (ZstdException e) {
-      throw new CorruptObjectException(objectName, "malformed block: " + e.getMessage());
-    }
+    byte[] records =
+        block.getUncompressed().isEmpty()
+            ? Compression.decompressBytes(
+                objectName, block.getCompressed(), block.getLength(), MAX_BLOCK_BYTES)
+            : block.getUncompressed().toByteArray();
     PackedChanges.checkLengths(objectName, records);
     return records;
   }

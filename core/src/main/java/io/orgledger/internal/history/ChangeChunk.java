@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.ChangeBlock;
 import io.orgledger.internal.proto.RecordBatch;
 
 /** The change records of one commit, or of several saved ones. */
@@ -38,14 +39,14 @@ final class ChangeChunk {
   }
 
   /** Ends the additions. */
-  void seal(long chunkNumber) {
+  void seal(long chunkNumber, boolean compresses) {
     number = chunkNumber;
     records.trimCapacity();
-    encodedBatch =
-        RecordBatch.newBuilder()
-            .addChanges(ChangeBlocks.compressRecords(records))
-            .build()
-            .toByteString();
+    ChangeBlock block =
+        compresses
+            ? ChangeBlocks.compressRecords(records)
+            : ChangeBlock.newBuilder().setUncompressed(records.toByteString()).build();
+    encodedBatch = RecordBatch.newBuilder().addChanges(block).build().toByteString();
   }
 
   boolean isArchivable() {

@@ -18,6 +18,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.Compression;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import java.util.List;
@@ -122,7 +123,7 @@ public final class ChangeLog {
       onStarted.run();
       return;
     }
-    ChangeBlocks.loadLibrary();
+    Compression.loadLibrary();
     IntervalListing.readLatestTime(
         scheduler,
         store,

@@ -7,6 +7,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.BatchCompression;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import java.util.ArrayDeque;
@@ -75,7 +76,10 @@ final class IntervalWriter {
   /** Adds the records of the batch that is being built. */
   void addChunk(ChangeChunk chunk, boolean isLogAttached) {
     isAttached = isLogAttached;
-    chunk.seal(++lastChunkNumber);
+    // A stream compresses a small batch as a whole.
+    chunk.seal(
+        ++lastChunkNumber,
+        !isLogAttached || chunk.records.getLength() > BatchCompression.MAX_BATCH_BYTES / 2);
     chunks.add(chunk);
     memory.addBytes(chunk.getHeapBytes());
   }
@@ -125,7 +129,7 @@ final class IntervalWriter {
     List<ChangeChunk> inputs = chunks.subList(start, end);
     var merged = new ChangeChunk(totalBytes);
     inputs.forEach(merged::addChunk);
-    merged.seal(inputs.get(0).number);
+    merged.seal(inputs.get(0).number, /* compresses= */ true);
     inputs.forEach(input -> memory.removeBytes(input.getHeapBytes()));
     memory.addBytes(merged.getHeapBytes());
     inputs.clear();

@@ -12,6 +12,7 @@ import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.BatchCompression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -104,8 +105,9 @@ public final class SealedLogArchiver {
         for (long sliceBytes = 0;
             index < root.getBatchesCount() && sliceBytes < ArchiveTask.SLICE_BYTES;
             index++) {
-          sliceBytes += root.getBatches(index).size();
-          for (ChangeBlock block : RecordBatch.parseFrom(root.getBatches(index)).getChangesList()) {
+          ByteString batch = BatchCompression.decompressBatch(rootName, root.getBatches(index));
+          sliceBytes += batch.size();
+          for (ChangeBlock block : RecordBatch.parseFrom(batch).getChangesList()) {
             addSavedRecords(ChangeBlocks.decompressBlock(rootName, block));
             sliceBytes += block.getLength();
           }

@@ -6,6 +6,7 @@ import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.BatchCompression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.io.IOException;
@@ -35,6 +36,9 @@ public final class LogImage {
   private final List<RunDirectory> runs;
   private final Map<String, List<RecordFragment>> rootFragments = new HashMap<>();
 
+  /** The bytes by which decompression has enlarged the root's batches. */
+  private long decompressionBytes;
+
   /**
    * The highest round of a key that the log has a record of, and the size of the key's records in
    * runs.
@@ -51,13 +55,15 @@ public final class LogImage {
     this.root = root;
     this.etag = etag;
     this.runs = runs;
+    String rootName = ObjectNames.getRootName(root.getLogId());
     try {
-      for (ByteString batch : root.getBatchesList()) {
+      for (ByteString storedBatch : root.getBatchesList()) {
+        ByteString batch = BatchCompression.decompressBatch(rootName, storedBatch);
+        decompressionBytes += batch.size() - storedBatch.size();
         BatchScanner.scanBatch(batch, this::addRootFragment);
       }
     } catch (IOException e) {
-      throw new CorruptObjectException(
-          ObjectNames.getRootName(root.getLogId()), "malformed batch: " + e.getMessage());
+      throw new CorruptObjectException(rootName, "malformed batch: " + e.getMessage());
     }
   }
 
@@ -67,7 +73,7 @@ public final class LogImage {
 
   /** Estimates the heap that this image retains. */
   public long getMemoryBytes() {
-    return (long) PARSED_BYTES_PER_BYTE * root.getSerializedSize()
+    return PARSED_BYTES_PER_BYTE * (root.getSerializedSize() + decompressionBytes)
         + runs.stream().mapToLong(RunDirectory::getMemoryBytes).sum();
   }
 

@@ -8,6 +8,7 @@ import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunIndex;
+import io.orgledger.internal.store.BatchCompression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import java.util.Comparator;
@@ -34,7 +35,8 @@ public final class LogImageWarmUp {
             .mapToObj(index -> "key-" + index)
             .sorted(Comparator.comparingLong(Text::computeHash))
             .toList();
-    Root root = Root.newBuilder().addBatches(encodeBatch(keys)).build();
+    Root root =
+        Root.newBuilder().addBatches(BatchCompression.compressBatch(encodeBatch(keys))).build();
     ByteString indexFrame = encodeIndex(keys);
     int listingCount = 0;
     try {

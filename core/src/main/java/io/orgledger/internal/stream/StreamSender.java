@@ -19,6 +19,8 @@ import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.StreamProgress;
 import io.orgledger.internal.proto.WriterStatus;
+import io.orgledger.internal.store.BatchCompression;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreScheduler;
 import java.util.ArrayDeque;
@@ -112,6 +114,11 @@ public final class StreamSender {
   /** The batches after the saved root. */
   private final ArrayDeque<StreamBatch> batches = new ArrayDeque<>();
 
+  /**
+   * The uncompressed size of each of {@link #batches}, which a reader of the log needs in memory.
+   */
+  private final ArrayDeque<Integer> batchSizes = new ArrayDeque<>();
+
   private final Listener listener;
   private State state = State.DETACHED;
 
@@ -132,7 +139,7 @@ public final class StreamSender {
   /** The latest markers that the writer has reported for {@link #attachment} (rule 28). */
   private List<Long> reportedMarkers = List.of();
 
-  /** The encoded size of {@link #batches}. */
+  /** The sum of {@link #batchSizes}. */
   private long retainedBytes;
 
   /** The number of the newest batch. */
@@ -244,10 +251,13 @@ public final class StreamSender {
     checkInvariant(
         number == lastBatch + 1, "rule 13: batch %d follows batch %d", number, lastBatch);
     lastBatch = number;
+    boolean compresses = isSending() && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3);
+    ByteString stored = compresses ? BatchCompression.compressBatch(records) : records;
     StreamBatch batch =
-        StreamBatch.newBuilder().setNumber(number).setRecords(records).addAllRuns(runs).build();
+        StreamBatch.newBuilder().setNumber(number).setRecords(stored).addAllRuns(runs).build();
     batches.add(batch);
-    retainedBytes += batch.getSerializedSize();
+    batchSizes.add(batch.getSerializedSize() - stored.size() + records.size());
+    retainedBytes += batchSizes.getLast();
     lastBatchNanos = scheduler.getNanos();
     planner.countWrites(writeCount);
     sendBatches();
@@ -282,7 +292,8 @@ public final class StreamSender {
     savedRoot = root;
     backoff.recordRootEnd(scheduler.getNanos());
     while (!batches.isEmpty() && batches.element().getNumber() <= root.getLastBatch()) {
-      retainedBytes -= batches.remove().getSerializedSize();
+      batches.remove();
+      retainedBytes -= batchSizes.remove();
     }
     lastSavedBatch = Math.max(lastSavedBatch, root.getLastBatch());
     if (state == State.LATE) {

@@ -11,6 +11,7 @@ import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.proto.RunReference;
+import io.orgledger.internal.store.BatchCompression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -109,8 +110,13 @@ final class LogContents {
         .toList();
   }
 
-  static List<Range> decodeBatch(ByteString batch) throws InvalidProtocolBufferException {
-    return RecordBatch.parseFrom(batch).getRecordsList().stream().map(Range::of).toList();
+  static List<Range> decodeBatch(ByteString batch)
+      throws CorruptObjectException, InvalidProtocolBufferException {
+    return RecordBatch.parseFrom(BatchCompression.decompressBatch("batch", batch))
+        .getRecordsList()
+        .stream()
+        .map(Range::of)
+        .toList();
   }
 
   private static List<Range> decodeRun(String name, ByteString body, int indexLength)

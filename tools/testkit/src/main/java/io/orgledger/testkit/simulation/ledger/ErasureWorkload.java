@@ -6,12 +6,12 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
+import io.orgledger.harness.ZstdFrames;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.InvoiceRequest;
-import io.orgledger.testkit.audit.CompressedChanges;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -122,7 +122,7 @@ final class ErasureWorkload {
             (name, object) ->
                 checkMarkers(
                     name,
-                    CompressedChanges.expandBlocks(object.body()).toString(ISO_8859_1),
+                    new String(ZstdFrames.expandFrames(object.body().toByteArray()), ISO_8859_1),
                     erasedVersion));
   }
 

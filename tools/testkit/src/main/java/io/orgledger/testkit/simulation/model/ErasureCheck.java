@@ -3,10 +3,10 @@ package io.orgledger.testkit.simulation.model;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ZstdFrames;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.testkit.audit.CompressedChanges;
 import io.orgledger.testkit.audit.StoreAudit;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreRequest;
@@ -178,7 +178,7 @@ public final class ErasureCheck implements SimulatedStore.Observer {
     boolean occursIn(ByteString body) {
       long byteWindow = 0;
       long hexWindow = 0;
-      for (byte next : CompressedChanges.expandBlocks(body).toByteArray()) {
+      for (byte next : ZstdFrames.expandFrames(body.toByteArray())) {
         byteWindow = byteWindow << Byte.SIZE | Byte.toUnsignedLong(next);
         hexWindow = HexFormat.isHexDigit(next) ? hexWindow << 4 | HexFormat.fromHexDigit(next) : 0;
         if (contains(byteWindow) || contains(hexWindow)) {

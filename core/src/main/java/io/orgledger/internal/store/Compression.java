@@ -1,0 +1,49 @@
+package io.orgledger.internal.store;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
+import com.google.protobuf.ByteString;
+
+/** The zstd frames inside stored messages. */
+public final class Compression {
+  /** Higher levels save under a tenth of the bytes, for over twice the time. */
+  private static final int LEVEL = 1;
+
+  private Compression() {}
+
+  /** Loads the native library, which would otherwise delay or fail the first commit. */
+  public static void loadLibrary() {
+    Native.load();
+  }
+
+  /** Compresses the first {@code length} bytes of {@code input}. */
+  public static ByteString compressBytes(byte[] input, int length) {
+    byte[] output = new byte[(int) Zstd.compressBound(length)];
+    long outputLength = Zstd.compressByteArray(output, 0, output.length, input, 0, length, LEVEL);
+    return ByteString.copyFrom(output, 0, (int) outputLength);
+  }
+
+  /**
+   * Returns the content of {@code frame}, which must have {@code length} bytes, and at most {@code
+   * maxLength}. {@code objectName} appears in error messages.
+   */
+  public static byte[] decompressBytes(
+      String objectName, ByteString frame, int length, int maxLength)
+      throws CorruptObjectException {
+    if (Integer.compareUnsigned(length, maxLength) > 0) {
+      throw new CorruptObjectException(objectName, "a block has length " + length);
+    }
+    byte[] content = new byte[length];
+    try {
+      long actualLength = Zstd.decompress(content, frame.toByteArray());
+      if (actualLength != length) {
+        throw new CorruptObjectException(
+            objectName, "a block has " + actualLength + " bytes, expected " + length);
+      }
+    } catch (ZstdException e) {
+      throw new CorruptObjectException(objectName, "malformed block: " + e.getMessage());
+    }
+    return content;
+  }
+}
