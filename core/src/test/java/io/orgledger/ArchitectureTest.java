@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import io.orgledger.api.Cluster;
+import io.orgledger.api.HistoryReader;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Quarantine;
 import io.orgledger.api.ReplicaBuilder;
@@ -137,6 +138,7 @@ class ArchitectureTest {
             DescribedPredicate.not(
                 belongToAnyOf(
                     Cluster.class,
+                    HistoryReader.class,
                     Quarantine.class,
                     ReplicaBuilder.class,
                     InMemoryCluster.class,

@@ -82,6 +82,15 @@ public final class ErrorCodes {
   /** The key's stored state is damaged. The message names the cause. */
   public static final String CORRUPT_STATE = "corrupt_state";
 
+  /** A read of the past needs a change record that is expired, erased or was never recorded. */
+  public static final String HISTORY_UNAVAILABLE = "history_unavailable";
+
+  /** Rejected: the key has had a write since the {@link RestorePlan} was computed. */
+  public static final String STALE_PLAN = "stale_plan";
+
+  /** Unavailable: a restore of the key is about to be applied. Retry. */
+  public static final String RESTORING = "restoring";
+
   private ErrorCodes() {}
 
   /**

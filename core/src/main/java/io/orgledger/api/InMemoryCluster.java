@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import io.orgledger.internal.direct.DirectHistoryReader;
 import io.orgledger.internal.direct.DirectQuarantine;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.DirectStoreWriter;
@@ -109,6 +110,11 @@ public final class InMemoryCluster implements AutoCloseable {
   /** Returns a reader of the bucket, which is closed with the cluster. */
   public StoreReader getStoreReader() {
     return new DirectStoreReader(storeWorkers.share());
+  }
+
+  /** Returns a reader of the change history, which is closed with the cluster. */
+  public HistoryReader getHistoryReader() {
+    return new DirectHistoryReader(storeWorkers::share);
   }
 
   /** Returns a writer to the bucket, which is closed with the cluster. */

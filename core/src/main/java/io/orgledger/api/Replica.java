@@ -142,6 +142,12 @@ public interface Replica extends AutoCloseable {
   /** Returns a reader of this replica's bucket, which is closed with the replica. */
   StoreReader getStoreReader();
 
+  /** Returns a reader of the change history, which is closed with the replica. */
+  default HistoryReader getHistoryReader() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    throw new UnsupportedOperationException("getHistoryReader");
+  }
+
   /**
    * Returns this replica as {@code type}, one of the interfaces through which other orgledger
    * modules attach to it. A wrapper of a replica forwards this call.

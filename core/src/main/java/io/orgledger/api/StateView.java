@@ -110,4 +110,10 @@ public interface StateView {
 
   /** Returns the writes that reused the request id of an earlier write. */
   IdCollisions getIdCollisions();
+
+  /** Returns the writes that restores have undone. */
+  default UndoneVersions getUndoneVersions() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return UndoneVersions.NONE;
+  }
 }

@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,20 @@ public interface Transaction extends StateView {
   default void clearKey() {
     // Only implementations outside this library, such as test doubles, use this body.
     clear();
+  }
+
+  /**
+   * Returns the entries and timers of all namespaces to the past state of a {@link RestorePlan},
+   * and returns the changed entries. The request ids of the writes since then count as unused. The
+   * outbox and the pause stay as they are, and timers that have fired since then fire again.
+   *
+   * @throws RejectedException with {@link ErrorCodes#STALE_PLAN} if the key has had a write since
+   *     the plan. The holder then refuses the key's other commands for up to 10 s, so that the next
+   *     plan succeeds. Declare the command {@link Command#asAdminOnly}.
+   */
+  default List<EntryChange> applyRestore(byte[] planContent) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    throw new UnsupportedOperationException("applyRestore");
   }
 
   /**

@@ -133,8 +133,7 @@ public final class DirectStoreReader implements StoreReader {
   }
 
   /** A page miss becomes a rejection too, which the caller discards since the pins record it. */
-  private static <I, R> QueryResult<R> runQuery(
-      Query<I, R> query, I input, StateView view, long round) {
+  static <I, R> QueryResult<R> runQuery(Query<I, R> query, I input, StateView view, long round) {
     long version = view.getVersion();
     try {
       return new QueryResult<>(

@@ -6,6 +6,7 @@ import io.orgledger.api.NameRange;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.execution.EntryCursor;
 import io.orgledger.internal.execution.KeyMetadata;
 import io.orgledger.internal.execution.StateReader;
@@ -34,6 +35,9 @@ final class KeyScan {
 
   /** Null until it is needed. */
   private ClusterClock.@Nullable StoredTime clusterTime;
+
+  /** The ids of these writes count as unused, so the visitor does not get them. */
+  private UndoneVersions undone = UndoneVersions.NONE;
 
   private enum Expiry {
     RECENT,
@@ -78,7 +82,10 @@ final class KeyScan {
     long floorMillis = stored.state.getRequestFloorMillis();
     Erasure erasure = KeyMetadata.findErasure(stored.state);
     stored.read(
-        (view, pins) -> view.isPaused(),
+        (view, pins) -> {
+          undone = view.getUndoneVersions();
+          return view.isPaused();
+        },
         paused ->
             operation.runCallback(
                 () -> {
@@ -178,6 +185,7 @@ final class KeyScan {
     operation.runCallback(
         () -> {
           batch.requests().stream()
+              .filter(request -> !undone.containsVersion(request.version()))
               .map(mapper)
               .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED)));
           if (batch.nextCursor().isEmpty()) {

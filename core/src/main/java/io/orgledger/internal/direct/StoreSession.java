@@ -4,6 +4,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.MarkerCoverage;
 import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.history.RetentionCache;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.state.PagedStateStore;
@@ -31,6 +32,7 @@ final class StoreSession {
   final StoredKeyLoader loader;
   final MarkerCoverage markerCoverage;
   final ChallengeIssuer challenges;
+  final RetentionCache retention;
 
   private final BooleanSupplier isStopped;
 
@@ -46,6 +48,7 @@ final class StoreSession {
     client =
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
     challenges = new ChallengeIssuer(scheduler, client);
+    retention = new RetentionCache(scheduler, client);
     var pagedStates = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
     pagedStates.setConfirmations((key, round) -> new ImportConfirmation(client, key, round));
     states = pagedStates;

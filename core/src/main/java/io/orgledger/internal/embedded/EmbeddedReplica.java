@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Handoff;
+import io.orgledger.api.HistoryReader;
 import io.orgledger.api.KeyExplanation;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.OrgledgerException;
@@ -269,6 +270,11 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
   @Override
   public StoreReader getStoreReader() {
     return getStarted().storeReader;
+  }
+
+  @Override
+  public HistoryReader getHistoryReader() {
+    return getStarted().historyReader;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.api.HistoryReader;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
 import io.orgledger.api.OwnershipListener;
@@ -11,6 +12,7 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreReader;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.direct.DirectHistoryReader;
 import io.orgledger.internal.direct.DirectStoreReader;
 import io.orgledger.internal.direct.StoreWorker;
 import io.orgledger.internal.direct.StoreWorkers;
@@ -77,6 +79,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
 
   private final PausedImportMonitor pausedImports;
   final StoreReader storeReader;
+  final HistoryReader historyReader;
 
   private final ReplicaSettings settings;
   private final Executor callbackExecutor;
@@ -156,6 +159,16 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
             callbackExecutor,
             READER_SETTINGS,
             memory.getAccount("store_scans", MemoryBudget.Priority.BACKGROUND));
+    historyReader =
+        new DirectHistoryReader(
+            () ->
+                StoreWorkers.open(
+                    DirectHistoryReader.SETTINGS,
+                    (historyLoop, index) ->
+                        adapters
+                            .openSecondaryAdapters()
+                            .apply(historyLoop, new Metrics())
+                            .store()));
     storeReader =
         new DirectStoreReader(
             new StoreWorkers(List.of(storeWorker), () -> {}),
@@ -361,6 +374,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
         }
       }
     } finally {
+      historyReader.close();
       closeLoops();
     }
   }

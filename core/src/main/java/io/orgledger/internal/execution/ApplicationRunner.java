@@ -92,7 +92,8 @@ public final class ApplicationRunner implements OperationRunner {
             settings.cluster(),
             commands,
             queries,
-            new RenamedCommands(application.getCommands(), interceptor));
+            new RenamedCommands(application.getCommands(), interceptor),
+            new RestoreHolds(scheduler));
     dueWork =
         new DueWorkRunner(
             scheduler,

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one run on top of a key's state, which they leave untouched. */
-final class EntryOverlay implements StoredEntries {
+class EntryOverlay implements StoredEntries {
   private final KeyState state;
   private final PagePins pins;
 

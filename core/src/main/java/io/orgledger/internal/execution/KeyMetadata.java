@@ -3,10 +3,12 @@ package io.orgledger.internal.execution;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.IdCollisions;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.state.KeyState;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts what a key's head records besides entries to the public types. */
@@ -27,12 +29,21 @@ public final class KeyMetadata {
             : null);
   }
 
-  static IdCollisions getIdCollisions(KeyState state) {
+  /** Omits the listed collisions of which a restore has undone a write. */
+  static IdCollisions getIdCollisions(KeyState state, UndoneVersions undone) {
     CollisionSearch search = state.getCollisions();
+    List<IdCollisions.Collision> latest =
+        search.getLatestList().stream()
+            .filter(
+                collision ->
+                    !undone.containsVersion(collision.getFirstVersion())
+                        && !undone.containsVersion(collision.getVersion()))
+            .map(KeyMetadata::decodeCollision)
+            .toList();
     return new IdCollisions(
-        search.getCount(),
+        search.getCount() - (search.getLatestCount() - latest.size()),
         search.getSearchedVersion(),
-        search.getLatestList().stream().map(KeyMetadata::decodeCollision).toList());
+        latest);
   }
 
   private static IdCollisions.Collision decodeCollision(CollisionSearch.Collision stored) {

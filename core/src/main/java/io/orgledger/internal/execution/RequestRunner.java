@@ -34,6 +34,7 @@ final class RequestRunner {
   private final OperationTable<StateTransaction> commands;
   private final OperationTable<StateReader> queries;
   private final RenamedCommands renamedCommands;
+  private final RestoreHolds restoreHolds;
   private final AppliedSubmissions submissions =
       new AppliedSubmissions(Runtime.getRuntime().maxMemory() / SUBMISSIONS_HEAP_DIVISOR);
 
@@ -44,7 +45,9 @@ final class RequestRunner {
       ClusterStatus cluster,
       OperationTable<StateTransaction> commands,
       OperationTable<StateReader> queries,
-      RenamedCommands renamedCommands) {
+      RenamedCommands renamedCommands,
+      RestoreHolds restoreHolds) {
+    this.restoreHolds = restoreHolds;
     this.timeSource = timeSource;
     this.cluster = cluster;
     this.commands = commands;
@@ -58,12 +61,12 @@ final class RequestRunner {
     // The id comes first, so that a holder without the command still recognizes a retry.
     RequestLookup lookup;
     try {
-      lookup = state.findRequest(request, nowMillis, pins);
+      lookup = findRequest(state, request, nowMillis, pins);
       if (lookup instanceof RequestLookup.OutsideWindow && time.getWidthMillis() > 0) {
         // If any time of the interval has the timestamp in its window, the nearest one does.
         nowMillis =
             Math.max(nowMillis, Math.min(request.getIdTimestampMillis(), time.latestMillis()));
-        lookup = state.findRequest(request, nowMillis, pins);
+        lookup = findRequest(state, request, nowMillis, pins);
       }
     } catch (PageMissException e) {
       recordCommandMisses(new StateTransaction(key, state, pins, time, cluster), request, pins);
@@ -72,7 +75,7 @@ final class RequestRunner {
       }
       // Only a new id may be rejected, so this records the misses of its lookup alone.
       pins.discardMisses();
-      lookup = state.findRequest(request, nowMillis, pins);
+      lookup = findRequest(state, request, nowMillis, pins);
     }
     if (lookup instanceof RequestLookup.Conflict) {
       // The id may have been saved under another command name, or have lost its result.
@@ -142,6 +145,16 @@ final class RequestRunner {
               + "; this request was not applied, but an earlier attempt with its id may be saved");
     }
     var command = commands.find(request.getOperation(), request.getOperationVersion());
+    if (restoreHolds.refusesCommand(key, request.getOperation())
+        && command != null
+        && !command.isReserved()) {
+      return Outcomes.createError(
+          Status.STATUS_UNAVAILABLE,
+          round,
+          state,
+          ErrorCodes.RESTORING,
+          "a restore of the key is about to be applied");
+    }
     return command == null
         ? Outcomes.createUnsupported(round, state, request)
         : applyRequest(
@@ -151,6 +164,23 @@ final class RequestRunner {
             round,
             request,
             pins);
+  }
+
+  /** Skips the ids of undone writes. A new id needs no read of their ranges. */
+  private static RequestLookup findRequest(
+      KeyState state, Request request, long nowMillis, PagePins pins) {
+    RequestLookup lookup = state.findRequest(request, nowMillis, pins);
+    // A restore leaves the outbox as it is, and so the reports of its attempts.
+    if (lookup instanceof RequestLookup.New
+        || lookup instanceof RequestLookup.OutsideWindow
+        || Messages.isAttemptReport(request)) {
+      return lookup;
+    }
+    ByteString ranges = state.get(StoredNames.UNDONE_VERSIONS, pins);
+    return ranges == null
+        ? lookup
+        : state.findRequest(
+            request, nowMillis, pins, UndoneRanges.decodeRanges(ranges)::containsVersion);
   }
 
   private boolean wasInWindowBeforeJump(KeyState state, Request request, PagePins pins) {
@@ -172,7 +202,7 @@ final class RequestRunner {
 
   private static RequestLookup findWithHash(
       KeyState state, Request request, long hash, long nowMillis, PagePins pins) {
-    return state.findRequest(request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
+    return findRequest(state, request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
   }
 
   /** Runs the command for a new request id, and saves its result or rejection under that id. */
@@ -226,9 +256,15 @@ final class RequestRunner {
       }
       result = SavedRejections.applyRejection(state, request, storedRound, e, transaction.time);
       rejected = true;
+      if (ErrorCodes.STALE_PLAN.equals(e.getCode())) {
+        restoreHolds.addHold(transaction.getKey(), request.getOperation());
+      }
     }
     if (result == null) {
       return Outcomes.PAGE_MISS;
+    }
+    if (!rejected && !command.isReserved()) {
+      restoreHolds.removeHold(transaction.getKey());
     }
 
     long submissionId = request.getSubmissionId();

@@ -15,6 +15,7 @@ import io.orgledger.api.Outbox;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Timer;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.page.PagePins;
@@ -42,10 +43,14 @@ public class StateReader implements StateView {
   @Nullable Namespace namespace;
 
   public StateReader(String key, KeyState state, PagePins pins, long nowMillis) {
+    this(key, state, new EntryOverlay(state, pins), nowMillis);
+  }
+
+  StateReader(String key, KeyState state, EntryOverlay overlay, long nowMillis) {
     this.key = key;
     this.state = state;
     this.nowMillis = nowMillis;
-    overlay = new EntryOverlay(state, pins);
+    this.overlay = overlay;
     entries = new EntryTable(overlay);
   }
 
@@ -221,7 +226,12 @@ public class StateReader implements StateView {
 
   @Override
   public IdCollisions getIdCollisions() {
-    return KeyMetadata.getIdCollisions(state);
+    return KeyMetadata.getIdCollisions(state, getUndoneVersions());
+  }
+
+  @Override
+  public UndoneVersions getUndoneVersions() {
+    return UndoneRanges.decodeRanges(overlay.get(StoredNames.UNDONE_VERSIONS));
   }
 
   /** Returns the content hash of the import that created the key, if one did. */

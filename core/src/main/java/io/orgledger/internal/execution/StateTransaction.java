@@ -6,6 +6,7 @@ import static io.orgledger.internal.execution.ScheduledItems.TIMERS;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.EntryChange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.api.Namespace;
@@ -129,6 +130,13 @@ class StateTransaction extends StateReader implements Transaction {
       overlay.set(StoredNames.IMPORT_HASH, importHash);
     }
     dueTimeChanged = true;
+  }
+
+  @Override
+  public List<EntryChange> applyRestore(byte[] planContent) {
+    List<EntryChange> changes = Restores.applyRestore(this, planContent, this::setStoredTimer);
+    checkWriteSize();
+    return changes;
   }
 
   @Override

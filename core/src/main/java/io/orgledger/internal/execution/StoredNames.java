@@ -32,6 +32,9 @@ final class StoredNames {
    */
   static final String DELIVERY_VERSION = "\0av";
 
+  /** The ranges of the versions that restores have undone. Feature level 3. */
+  static final String UNDONE_VERSIONS = "\0aw";
+
   /** Present while timers and outbox entries are paused. */
   static final String PAUSED = "\0b";
 
@@ -89,6 +92,22 @@ final class StoredNames {
     return storedName.startsWith(LEDGER_PREFIX)
         ? LEDGER.qualifyName(storedName.substring(LEDGER_PREFIX.length()))
         : Namespace.QUALIFIER_PREFIX + storedName.substring(NAMESPACE_PREFIX.length());
+  }
+
+  /**
+   * Returns the qualified name of any stored entry, or null if it is the library's. A contested
+   * name without a prefix counts as the application's.
+   */
+  static @Nullable String findQualifiedName(String storedName) {
+    if (storedName.startsWith(LEDGER_PREFIX) || storedName.startsWith(NAMESPACE_PREFIX)) {
+      return toQualifiedName(storedName);
+    }
+    if (storedName.startsWith(CONTESTED_PREFIX)) {
+      return storedName.substring(CONTESTED_PREFIX.length());
+    }
+    return storedName.charAt(0) != 0 || storedName.startsWith(ESCAPE)
+        ? unescapeName(storedName)
+        : null;
   }
 
   /** Rejects a name of the application that an export could not tell from a namespace's. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Reads change records from the store alone, on a protocol thread. It needs no replica and no
@@ -35,10 +36,25 @@ public final class ArchiveReader {
    */
   public void readKey(
       KeyPosition latest, KeyRange range, long maxBytes, Consumer<ArchiveResult> callback) {
-    if (Math.min(range.lastVersion(), latest.version()) <= range.afterVersion()
-        || range.endTime() <= range.afterTime()
-        || (latest.time() != 0 && latest.time() <= range.afterTime())) {
-      scheduler.execute(() -> callback.accept(new ArchiveResult.KeyRecords(List.of(), true)));
+    readKeyPages(
+        latest,
+        () -> range,
+        maxBytes,
+        result -> {
+          callback.accept(result);
+          return false;
+        });
+  }
+
+  /**
+   * Like {@link #readKey}, but goes on while {@code callback} returns true for an incomplete page.
+   * {@code remainder} returns the range after the pages so far.
+   */
+  void readKeyPages(
+      KeyPosition latest, Supplier<KeyRange> remainder, long pageBytes, KeyRead.Receiver callback) {
+    if (remainder.get().isEmptyAt(latest)) {
+      scheduler.execute(
+          () -> callback.receiveResult(new ArchiveResult.KeyRecords(List.of(), true)));
       return;
     }
     startAttempt(
@@ -46,8 +62,9 @@ public final class ArchiveReader {
         manifest -> latest.getMaxTime() > manifest.getEndTime(),
         1,
         (task, listing, stored) ->
-            new KeyRead(task, latest, range, maxBytes, listing, stored, callback).start(),
-        callback);
+            new KeyRead(task, latest, remainder.get(), pageBytes, listing, stored, callback)
+                .start(),
+        callback::receiveResult);
   }
 
   /**

@@ -42,6 +42,13 @@ final class ChangeSource {
     return source;
   }
 
+  /** {@code records} are packed, and sorted by key hash and time. */
+  static ChangeSource ofRecords(byte[] records, ChangeFilter filter) {
+    var source = new ChangeSource(filter, "", 0);
+    source.records = records;
+    return source;
+  }
+
   /** {@code rangeBytes} is the size of one read, of which the source keeps at most two. */
   static ChangeSource ofFiles(
       int partition, List<ChangeFile> files, ChangeFilter filter, int rangeBytes) {

@@ -16,4 +16,15 @@ public record KeyRange(long afterVersion, long lastVersion, long afterTime, long
   public KeyRange skipRecord(ChangeRecord record) {
     return new KeyRange(record.getVersion(), lastVersion, record.getTime(), endTime);
   }
+
+  public KeyRange withAfterTime(long time) {
+    return new KeyRange(afterVersion, lastVersion, time, endTime);
+  }
+
+  /** Returns whether no write up to {@code latest} can be in this range. */
+  boolean isEmptyAt(KeyPosition latest) {
+    return Math.min(lastVersion, latest.version()) <= afterVersion
+        || endTime <= afterTime
+        || (latest.time() != 0 && latest.time() <= afterTime);
+  }
 }

@@ -3,9 +3,9 @@ package io.orgledger.internal.history;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.Root;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to read a range of one key's records. It verifies that they form a chain. */
@@ -20,24 +20,34 @@ final class KeyRead {
   private final KeyPosition latest;
   private final IntervalListing listing;
   private final StoredManifest stored;
-  private final Consumer<ArchiveResult> callback;
+  private final long pageBytes;
+  private final Receiver callback;
   private final ChangeFilter filter;
-  private final RecordCollector collector;
+  private RecordCollector collector;
+
+  /** The last record of the previous page. */
+  private @Nullable ChangeRecord previous;
 
   /** The read has seen all records up to this time, unless its page is full. */
   private long scannedTime;
+
+  interface Receiver {
+    /** Returns whether the read goes on, if {@code result} is an incomplete page. */
+    boolean receiveResult(ArchiveResult result);
+  }
 
   KeyRead(
       ArchiveTask task,
       KeyPosition latest,
       KeyRange range,
-      long maxBytes,
+      long pageBytes,
       IntervalListing listing,
       StoredManifest stored,
-      Consumer<ArchiveResult> callback) {
+      Receiver callback) {
     this.task = task;
     this.latest = latest;
     this.range = range;
+    this.pageBytes = pageBytes;
     this.listing = listing;
     this.stored = stored;
     this.callback = callback;
@@ -45,24 +55,43 @@ final class KeyRead {
     filter =
         new ChangeFilter(
             range.afterTime(), latest.getMaxTime(), range.afterVersion(), keyHash, 0, keyHash);
-    collector =
-        new RecordCollector(
-            maxBytes,
-            record ->
-                record.getKey().equals(latest.key()) && record.getVersion() <= latest.version(),
-            record ->
-                record.getVersion() >= Math.min(range.lastVersion(), latest.version())
-                    || record.getTime() >= range.endTime());
+    collector = createCollector(latest, range, pageBytes);
     scannedTime = Math.max(range.afterTime(), stored.manifest().getEndTime());
   }
 
-  void start() {
-    scanRuns(stored.manifest().getRunsList().stream().filter(filter::overlapsRun).toList());
+  private static RecordCollector createCollector(
+      KeyPosition latest, KeyRange range, long pageBytes) {
+    return new RecordCollector(
+        pageBytes,
+        record -> record.getKey().equals(latest.key()) && record.getVersion() <= latest.version(),
+        record -> isLastRecord(latest, range, record));
   }
 
-  private void scanRuns(List<ChangeRun> runs) {
-    if (runs.isEmpty() || collector.isFull()) {
-      scanTail();
+  private static boolean isLastRecord(KeyPosition latest, KeyRange range, ChangeRecord record) {
+    return record.getVersion() >= Math.min(range.lastVersion(), latest.version())
+        || record.getTime() >= range.endTime();
+  }
+
+  /** Reads the runs, and then the closed records of all logs. */
+  void start() {
+    scanRuns(listRuns(), this::scanTail);
+  }
+
+  /**
+   * Reads the runs, and then all records of the log of {@code root}. Another log may have what this
+   * reports as not recorded or not archived.
+   */
+  void startWithLog(Root root) {
+    scanRuns(listRuns(), () -> scanLog(root));
+  }
+
+  private List<ChangeRun> listRuns() {
+    return stored.manifest().getRunsList().stream().filter(filter::overlapsRun).toList();
+  }
+
+  private void scanRuns(List<ChangeRun> runs, Runnable next) {
+    if (runs.isEmpty()) {
+      next.run();
       return;
     }
     int count = Math.min(runs.size(), RUN_GROUP_SIZE);
@@ -72,14 +101,27 @@ final class KeyRead {
         runs.subList(0, count),
         filter,
         READ_AHEAD_BYTES,
-        sources ->
-            ChangeMerge.mergeSources(
-                task, sources, collector, unused -> scanRuns(runs.subList(count, runs.size()))));
+        sources -> mergePages(sources, () -> scanRuns(runs.subList(count, runs.size()), next)));
+  }
+
+  /** Runs {@code next} once {@code sources} have ended within a page. */
+  private void mergePages(List<ChangeSource> sources, Runnable next) {
+    ChangeMerge.mergeSources(
+        task,
+        sources,
+        collector,
+        unused -> {
+          if (collector.isFull()) {
+            finishPage(() -> mergePages(sources, next));
+          } else {
+            next.run();
+          }
+        });
   }
 
   private void scanTail() {
-    if (collector.isFull() || scannedTime >= latest.getMaxTime()) {
-      finish();
+    if (scannedTime >= latest.getMaxTime()) {
+      finishLastPage();
       return;
     }
     var tailRange =
@@ -91,21 +133,34 @@ final class KeyRead {
         tailRange,
         tail -> {
           if (tail.endTime() <= scannedTime) {
-            finish();
+            finishLastPage();
             return;
           }
           List<ChangeSource> sources =
               tail.openSources(filter.withTimes(scannedTime, tail.endTime()));
           scannedTime = tail.endTime();
-          ChangeMerge.mergeSources(task, sources, collector, unused -> scanTail());
+          mergePages(sources, this::scanTail);
         });
   }
 
-  private void finish() {
-    List<ChangeRecord> records = new ArrayList<>();
-    ChangeRecord previous = null;
+  private void scanLog(Root root) {
+    LogTail.openSources(
+        task,
+        listing.intervals(),
+        root,
+        stored.partition(),
+        filter.withTimes(scannedTime, latest.getMaxTime()),
+        sources -> mergePages(sources, this::finishLastPage));
+  }
+
+  private void finishLastPage() {
+    finishPage(() -> callback.receiveResult(new ArchiveResult.NotArchived(scannedTime)));
+  }
+
+  private void finishPage(Runnable next) {
+    List<ChangeRecord> records = new ArrayList<>(collector.records.size());
     for (ChangeRecord record : collector.records) {
-      if (!followsChain(previous, record)) {
+      if (!followsChain(record)) {
         reportGap(record.getVersion(), record.getPreviousTime());
         return;
       }
@@ -114,24 +169,28 @@ final class KeyRead {
         records.add(record);
       }
     }
-    boolean isComplete =
-        previous != null
-            && (previous.getVersion() >= Math.min(range.lastVersion(), latest.version())
-                || previous.getTime() >= range.endTime());
+    ChangeRecord last = collector.records.isEmpty() ? null : previous;
+    boolean isComplete = last != null && isLastRecord(latest, range, last);
     if (!records.isEmpty() && records.get(0).getVersion() < latest.erasedVersion()) {
       reportGap(latest.erasedVersion(), latest.time());
-    } else if (previous != null
-        && previous.getVersion() >= latest.version()
-        && (previous.getTime() < latest.time() || previous.getTime() > latest.getMaxTime())) {
+    } else if (last != null
+        && last.getVersion() >= latest.version()
+        && (last.getTime() < latest.time() || last.getTime() > latest.getMaxTime())) {
       // An import has replaced a vacant key.
       reportGap(latest.version() + 1, latest.time());
-    } else if (isComplete || (previous != null && (collector.isFull() || mayArriveLater()))) {
+    } else if (isComplete || (last != null && (collector.isFull() || mayArriveLater()))) {
+      collector = createCollector(latest, range, pageBytes);
       RecordCollector.resolveReferences(
           task,
           records,
-          resolved -> callback.accept(new ArchiveResult.KeyRecords(resolved, isComplete)));
+          resolved -> {
+            if (callback.receiveResult(new ArchiveResult.KeyRecords(resolved, isComplete))
+                && !isComplete) {
+              next.run();
+            }
+          });
     } else if (mayArriveLater()) {
-      callback.accept(new ArchiveResult.NotArchived(scannedTime));
+      callback.receiveResult(new ArchiveResult.NotArchived(scannedTime));
     } else {
       reportGap(latest.version() + 1, latest.time());
     }
@@ -141,7 +200,7 @@ final class KeyRead {
     return scannedTime < latest.getMaxTime() && latest.time() > stored.manifest().getStartTime();
   }
 
-  private boolean followsChain(@Nullable ChangeRecord previous, ChangeRecord record) {
+  private boolean followsChain(ChangeRecord record) {
     if (previous == null) {
       return record.getVersion() == range.afterVersion() + 1
           || record.getPreviousTime() <= range.afterTime();
@@ -154,29 +213,25 @@ final class KeyRead {
    * The last version of the gap is {@code nextVersion - 1}, with a time of at most {@code gapTime}.
    */
   private void reportGap(long nextVersion, long gapTime) {
-    String missing = "key \"" + Text.escapeForLog(latest.key()) + "\" has no record of version ";
-    long startTime = stored.manifest().getStartTime();
+    callback.receiveResult(describeGap(nextVersion, gapTime));
+  }
+
+  private ArchiveResult.Gap describeGap(long nextVersion, long gapTime) {
+    String missing =
+        "key \"%s\" has no record of version %d: "
+            .formatted(Text.escapeForLog(latest.key()), nextVersion - 1);
     if (nextVersion <= latest.erasedVersion()) {
-      callback.accept(
-          new ArchiveResult.Gap(
-              ArchiveResult.Cause.ERASED,
-              latest.erasedVersion(),
-              missing
-                  + (nextVersion - 1)
-                  + ": the key was erased at version "
-                  + latest.erasedVersion()));
-    } else if (gapTime <= startTime && gapTime > 0) {
-      callback.accept(
-          new ArchiveResult.Gap(
-              ArchiveResult.Cause.EXPIRED,
-              nextVersion,
-              missing + (nextVersion - 1) + ": " + stored.describeRetention()));
-    } else {
-      callback.accept(
-          new ArchiveResult.Gap(
-              ArchiveResult.Cause.NOT_RECORDED,
-              nextVersion,
-              missing + (nextVersion - 1) + ": it was imported, or written without a history"));
+      return new ArchiveResult.Gap(
+          ArchiveResult.Cause.ERASED,
+          latest.erasedVersion(),
+          missing + "the key was erased at version " + latest.erasedVersion());
     }
+    return gapTime <= stored.manifest().getStartTime() && gapTime > 0
+        ? new ArchiveResult.Gap(
+            ArchiveResult.Cause.EXPIRED, nextVersion, missing + stored.describeRetention())
+        : new ArchiveResult.Gap(
+            ArchiveResult.Cause.NOT_RECORDED,
+            nextVersion,
+            missing + "it was imported, or written without a history");
   }
 }

@@ -24,6 +24,7 @@ final class PartitionRead {
   private final StoredManifest stored;
   private final HistoryManifest manifest;
   private final Consumer<ArchiveResult> callback;
+  private int remainingCount;
 
   PartitionRead(
       ArchiveTask task,
@@ -44,6 +45,12 @@ final class PartitionRead {
   }
 
   void start() {
+    start(Integer.MAX_VALUE);
+  }
+
+  /** Ends the page after {@code recordCount} records. */
+  void start(int recordCount) {
+    remainingCount = recordCount;
     long afterTime =
         cursor.equals(PartitionCursor.OLDEST) ? manifest.getStartTime() : cursor.time();
     if (afterTime < manifest.getStartTime()) {
@@ -98,7 +105,7 @@ final class PartitionRead {
         new RecordCollector(
             maxBytes,
             record -> record.getTime() >= erasureTimesByKey.getOrDefault(record.getKey(), 0L),
-            record -> false);
+            record -> --remainingCount <= 0);
     ChangeSource.openRuns(
         task,
         stored,

@@ -79,7 +79,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
         });
   }
 
-  private static void readSection(
+  static void readSection(
       ArchiveTask task,
       Interval interval,
       int partition,

@@ -222,7 +222,9 @@ public final class CollisionFinder {
 
   private void addCollision(StoredRequest first, StoredRequest later) {
     // An id without a timestamp has expired, and only shares a run with ids that have not.
+    // Only a restore lets an id be saved again with its timestamp.
     if (first.timestampMillis() == StoredRequest.NO_TIMESTAMP
+        || first.timestampMillis() == later.timestampMillis()
         || first.version() >= later.version()
         || first.rejected()
         || later.rejected()) {

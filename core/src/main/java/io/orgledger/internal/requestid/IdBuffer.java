@@ -3,6 +3,7 @@ package io.orgledger.internal.requestid;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Request;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The request ids that are not in runs, in order of arrival, with a hash index. */
@@ -70,7 +71,7 @@ public final class IdBuffer {
     return slots.length - 1;
   }
 
-  IdRecords.@Nullable Match find(Request request) {
+  IdRecords.@Nullable Match find(Request request, LongPredicate isUndone) {
     long idHigh = request.getIdHigh();
     int idLow = request.getIdLow();
     int hash = (int) IdRecords.computeSortKey(idHigh, idLow);
@@ -78,7 +79,9 @@ public final class IdBuffer {
     IdRecords.Match match = null;
     for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
       int index = (slots[slot] & mask) - 1;
-      if (((slots[slot] ^ hash) & ~mask) == 0 && records.hasId(index, idHigh, idLow)) {
+      if (((slots[slot] ^ hash) & ~mask) == 0
+          && records.hasId(index, idHigh, idLow)
+          && !isUndone.test(records.getVersion(index))) {
         match = IdMatcher.selectMatch(request, match, records.get(index));
       }
     }

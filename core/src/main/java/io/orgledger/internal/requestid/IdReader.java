@@ -13,6 +13,7 @@ import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.Request;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +32,31 @@ public final class IdReader {
    */
   private long erasedVersion;
 
+  /** Lookups skip the records whose versions match. */
+  private final LongPredicate isUndone;
+
   public IdReader(String key, PageStore pages, IdBuffer buffer) {
+    this(key, pages, buffer, version -> false);
+  }
+
+  private IdReader(String key, PageStore pages, IdBuffer buffer, LongPredicate isUndone) {
+    this.isUndone = isUndone;
     this.key = key;
     this.pages = pages;
     this.buffer = buffer;
+  }
+
+  /** Returns a copy that skips the records whose versions match {@code undoneFilter}. */
+  public IdReader withUndoneFilter(LongPredicate undoneFilter) {
+    var reader = new IdReader(key, pages, buffer, undoneFilter);
+    reader.erasedVersion = erasedVersion;
+    reader.runs = runs;
+    reader.recentRuns = recentRuns;
+    return reader;
+  }
+
+  public IdReader copyReader() {
+    return withUndoneFilter(isUndone);
   }
 
   /** Until the next call, lookups treat the runs that are recent at {@code nowSeconds} as such. */
@@ -69,7 +91,7 @@ public final class IdReader {
             : StoredRequest.NO_TIMESTAMP;
     IdRecords.Match match = null;
     if (!IdWindows.isPastGracePeriod(timestampMillis, nowMillis)) {
-      match = buffer.find(request);
+      match = buffer.find(request, isUndone);
       if (!IdMatcher.isExact(request, match)) {
         match = IdMatcher.selectMatch(request, match, findInRuns(request, timestampMillis, pins));
       }
@@ -177,7 +199,8 @@ public final class IdReader {
       for (int index = candidate - filter.getBlockStart(block);
           index < records.getCount();
           index++) {
-        if (records.hasId(index, request.getIdHigh(), request.getIdLow())) {
+        if (records.hasId(index, request.getIdHigh(), request.getIdLow())
+            && !isUndone.test(records.getVersion(index))) {
           match = IdMatcher.selectMatch(request, match, records.get(index));
         }
       }

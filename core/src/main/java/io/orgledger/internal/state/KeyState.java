@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,6 +186,9 @@ public interface KeyState {
 
   /** Classifies the id of the write {@code request} at wall time {@code nowMillis}. */
   RequestLookup findRequest(Request request, long nowMillis, PagePins pins);
+
+  /** Like the above, as if the writes whose versions match {@code isUndone} had saved no id. */
+  RequestLookup findRequest(Request request, long nowMillis, PagePins pins, LongPredicate isUndone);
 
   /**
    * Returns a message that names the size limit that a write of {@code mutations} with {@code

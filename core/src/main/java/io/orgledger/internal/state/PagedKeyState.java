@@ -56,6 +56,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -520,7 +521,18 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public RequestLookup findRequest(Request request, long nowMillis, PagePins pins) {
-    RequestLookup lookup = findUnexpiredRequest(request, nowMillis, pins);
+    return findRequest(idReader, request, nowMillis, pins);
+  }
+
+  @Override
+  public RequestLookup findRequest(
+      Request request, long nowMillis, PagePins pins, LongPredicate isUndone) {
+    return findRequest(idReader.withUndoneFilter(isUndone), request, nowMillis, pins);
+  }
+
+  private RequestLookup findRequest(
+      IdReader source, Request request, long nowMillis, PagePins pins) {
+    RequestLookup lookup = findUnexpiredRequest(source, request, nowMillis, pins);
     if (format1Search != null
         && lookup instanceof RequestLookup.Duplicate duplicate
         && !duplicate.result().isEmpty()) {
@@ -532,10 +544,11 @@ final class PagedKeyState implements KeyState {
     return lookup;
   }
 
-  /** Repeats a matching lookup if the clock shows more runs as old than {@link #idReader} does. */
-  private RequestLookup findUnexpiredRequest(Request request, long nowMillis, PagePins pins) {
+  /** Repeats a matching lookup if the clock shows more runs as old than {@code source} does. */
+  private RequestLookup findUnexpiredRequest(
+      IdReader source, Request request, long nowMillis, PagePins pins) {
     long floorMillis = beginRead(pins).idFloorMillis();
-    RequestLookup lookup = idReader.findRequest(floorMillis, request, nowMillis, pins);
+    RequestLookup lookup = source.findRequest(floorMillis, request, nowMillis, pins);
     if (lookup instanceof RequestLookup.New) {
       return lookup;
     }
@@ -543,8 +556,7 @@ final class PagedKeyState implements KeyState {
     if (!idReader.hasRunExpiredBy(now.getEarliestSeconds())) {
       return lookup;
     }
-    var reader = new IdReader(key, pages, ids);
-    reader.setErasedVersion(getErasure().getVersion());
+    IdReader reader = source.copyReader();
     reader.setRuns(layout.idRuns(), now.getEarliestSeconds());
     RequestLookup unexpired = reader.findRequest(floorMillis, request, nowMillis, pins);
     return now.earliestProvisionalMillis() == 0 || unexpired.equals(lookup)
