@@ -3,6 +3,7 @@ package io.orgledger.ledger;
 import io.orgledger.api.Application;
 import io.orgledger.ledger.entry.Entries;
 import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.history.Restoration;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.usage.Format1Conversion;
@@ -53,6 +54,7 @@ public final class Ledger {
         .addQuery(Entries.GET)
         .addQuery(Entries.LIST)
         .addCommand(Organizations.ERASE_AND_GET_PAUSED)
+        .addCommand(Restoration.COMMAND)
         .addCommand(Organizations.PAUSE)
         .addCommand(Organizations.RESUME)
         .addQuery(Organizations.IS_PAUSED)

@@ -67,12 +67,14 @@ class OperationsApiTest {
     for (Field field : ErrorCodes.class.getFields()) {
       expectedCodes.add((String) field.get(null));
     }
-    // An event has no result to decode, and is not a read.
+    // An event has no result to decode, and is neither a read nor a restore.
     expectedCodes.removeAll(
         List.of(
             ErrorCodes.UNDECODABLE_RESULT,
             ErrorCodes.RESULT_NOT_STORED,
-            ErrorCodes.STORE_READ_FAILED));
+            ErrorCodes.STORE_READ_FAILED,
+            ErrorCodes.HISTORY_UNAVAILABLE,
+            ErrorCodes.STALE_PLAN));
     // An unavailable event has the code of its cause.
     expectedCodes.remove(ErrorCodes.UNAVAILABLE);
     // Only the HTTP server checks the prefix of a token.

@@ -45,6 +45,15 @@ public final class Transactions {
   /** The library's limit on a value, less the framing of an entry. */
   private static final int MAX_VALUE_BYTES = Limits.MAX_VALUE_BYTES - 32;
 
+  /** Keeps the leaves of a transaction that only writes below the limit on loaded pages. */
+  private static final int MAX_REPLACED_LEAF_COUNT = 256;
+
+  /** Each large value that is not cached costs a store round trip. */
+  private static final int MAX_REPLACED_VALUE_COUNT = 8;
+
+  /** A change record keeps no more. */
+  private static final int MAX_OLD_VALUE_BYTES = 4 << 20;
+
   private Transactions() {}
 
   /** Checks everything that does not depend on the organization's state. */
@@ -76,8 +85,10 @@ public final class Transactions {
   private static TransactionResult applyTransaction(
       Transaction transaction, TransactionRequest request) {
     checkRequest(request);
-    transaction.prefetch(listReadNames(request));
+    List<String> replacedNames = listReplacedNames(request);
+    transaction.prefetch(listReadNames(request, replacedNames));
     checkConditions(transaction, request.getConditionsList());
+    readOldValues(transaction, replacedNames);
     TransactionResult.Builder result = TransactionResult.newBuilder();
     for (EntryOperation operation : request.getOperationsList()) {
       String name = operation.getName();
@@ -93,9 +104,27 @@ public final class Transactions {
     return result.build();
   }
 
-  /** A put or delete does not read its entry. */
-  private static List<String> listReadNames(TransactionRequest request) {
-    List<String> names = new ArrayList<>();
+  /** Returns the entries of the first puts and deletes, whose old values a restore needs. */
+  private static List<String> listReplacedNames(TransactionRequest request) {
+    return request.getOperationsList().stream()
+        .filter(operation -> !operation.hasAdd())
+        .limit(MAX_REPLACED_LEAF_COUNT)
+        .map(operation -> EntryNames.ofApplicationEntry(operation.getName()))
+        .toList();
+  }
+
+  /** The change record has the old value of an entry in a loaded leaf, unless that is large. */
+  private static void readOldValues(StateView view, List<String> names) {
+    long byteCount = 0;
+    for (String name : names.subList(0, Math.min(names.size(), MAX_REPLACED_VALUE_COUNT))) {
+      byte[] value = byteCount < MAX_OLD_VALUE_BYTES ? view.get(name) : null;
+      byteCount += value == null ? 0 : value.length;
+    }
+  }
+
+  private static List<String> listReadNames(
+      TransactionRequest request, List<String> replacedNames) {
+    List<String> names = new ArrayList<>(replacedNames);
     for (Condition condition : request.getConditionsList()) {
       names.add(EntryNames.ofApplicationEntry(condition.getName()));
     }

@@ -4,6 +4,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.DeferredUsage;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceOrBuilder;
 import io.orgledger.ledger.usage.UnbilledUsage;
 import io.orgledger.ledger.usage.UsageSum;
 import io.orgledger.ledger.value.Decimals;
@@ -58,10 +59,21 @@ final class InvoiceUsage {
   /** Makes the usage on the lines of {@code invoice} unbilled again. */
   static void returnLines(Transaction transaction, Invoice.Builder invoice) {
     if (invoice.hasUsageBeforeMillis()) {
-      UnbilledUsage.returnUsage(
-          transaction, invoice.hasUsageLineCount() ? getSums(invoice) : getFormat1Sums(invoice));
+      UnbilledUsage.returnUsage(transaction, getUsageSums(invoice));
       invoice.setIsUsageReturned(true);
     }
+  }
+
+  /** Marks the usage on the lines of {@code invoice} as billed, after a restore has undone that. */
+  static void takeLinesAgain(Transaction transaction, InvoiceOrBuilder invoice) {
+    if (invoice.hasUsageBeforeMillis()) {
+      UnbilledUsage.takeUsageAgain(
+          transaction, getUsageSums(invoice), invoice.getUsageBeforeMillis());
+    }
+  }
+
+  static Map<String, UsageSum> getUsageSums(InvoiceOrBuilder invoice) {
+    return invoice.hasUsageLineCount() ? getSums(invoice) : getFormat1Sums(invoice);
   }
 
   private static InvoiceLine.Builder newLine(String meter, UsageSum sum, BigDecimal price) {
@@ -75,7 +87,7 @@ final class InvoiceUsage {
         .setLatestMillis(sum.latestMillis());
   }
 
-  private static Map<String, UsageSum> getSums(Invoice.Builder invoice) {
+  private static Map<String, UsageSum> getSums(InvoiceOrBuilder invoice) {
     Map<String, UsageSum> sums = new LinkedHashMap<>();
     int lineCount = invoice.getLinesCount();
     for (InvoiceLine line :
@@ -92,7 +104,7 @@ final class InvoiceUsage {
    * Format 1 has no times on its lines, and allowed any period end. Its usage counts as no later
    * than the invoice's creation, or a distant period end would keep it from being billed again.
    */
-  private static Map<String, UsageSum> getFormat1Sums(Invoice.Builder invoice) {
+  private static Map<String, UsageSum> getFormat1Sums(InvoiceOrBuilder invoice) {
     long latestMillis = Math.min(invoice.getUsageBeforeMillis() - 1, invoice.getCreatedAtMillis());
     Map<String, UsageSum> sums = new LinkedHashMap<>();
     for (InvoiceLine line : invoice.getLinesList()) {

@@ -27,9 +27,11 @@ import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.PagedScan;
+import io.orgledger.ledger.usage.UsageSum;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
+import java.util.Map;
 import java.util.function.BiFunction;
 
 /**
@@ -195,6 +197,11 @@ public final class Invoices {
   /** Returns whether the last collection ended as declined without an answer of the provider. */
   public static boolean hasUnansweredCollection(Invoice invoice) {
     return InvoiceCollection.hasUnansweredCollection(invoice);
+  }
+
+  /** Returns the usage that the lines of {@code invoice} bill, by meter. */
+  public static Map<String, UsageSum> getUsageSums(Invoice invoice) {
+    return invoice.hasUsageBeforeMillis() ? InvoiceUsage.getUsageSums(invoice) : Map.of();
   }
 
   /** Corrects the status of an invoice as it is stored, or as an earlier release returns it. */

@@ -117,6 +117,11 @@ public final class Jobs {
         });
   }
 
+  /** Decodes the value of a job's entry or of its progress entry, each without the other. */
+  public static Job decodeJob(byte[] value) {
+    return JobGuard.removeGuard(Codecs.JOB.decode(value));
+  }
+
   private static Instant getValidatedFirstRun(JobDefinition definition, Instant now) {
     Identifiers.checkIdentifier("id", definition.getId());
     JobActions.checkAction(definition);

@@ -1,6 +1,8 @@
 package io.orgledger.ledger.storage;
 
 import java.util.HexFormat;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names of all entries in an organization's state. The prefix gives the kind, and is short
@@ -31,6 +33,9 @@ public final class EntryNames {
   /** Followed by the job's id. The value is a Job. */
   public static final String JOB_PREFIX = "j";
 
+  /** See {@link #ofJobProgress}. */
+  public static final String JOB_PROGRESS_PREFIX = "p";
+
   /** Followed by the application's own name. The value is an ApplicationEntry without the name. */
   public static final String APPLICATION_PREFIX = "e";
 
@@ -44,7 +49,6 @@ public final class EntryNames {
   private static final String USAGE_BLOCK_PREFIX = "lo";
 
   private static final String INVOICE_ID_PREFIX = "n";
-  private static final String JOB_PROGRESS_PREFIX = "p";
   private static final String JOB_ACTION_PREFIX = "s";
   private static final String CLAIM_PREFIX = "oc";
   private static final String PERIOD_ID_PREFIX = "oi";
@@ -70,6 +74,16 @@ public final class EntryNames {
   /** Names the slots of one UTC day. The newest day of all meters is adjacent. */
   public static String ofUsageDay(int epochDay, String meter) {
     return USAGE_DAY_PREFIX + HEX.toHexDigits(epochDay ^ Integer.MIN_VALUE) + meter;
+  }
+
+  /** Returns the arguments of {@link #ofUsageDay}, or null for another kind of name. */
+  public static Map.@Nullable Entry<Integer, String> parseUsageDay(String name) {
+    int dayEnd = USAGE_DAY_PREFIX.length() + 2 * Integer.BYTES;
+    return name.startsWith(USAGE_DAY_PREFIX)
+        ? Map.entry(
+            HexFormat.fromHexDigits(name, USAGE_DAY_PREFIX.length(), dayEnd) ^ Integer.MIN_VALUE,
+            name.substring(dayEnd))
+        : null;
   }
 
   /** Names the time before which the meter's {@code Format1History} is billed. */

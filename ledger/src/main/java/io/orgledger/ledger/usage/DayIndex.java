@@ -7,6 +7,7 @@ import io.orgledger.ledger.value.BinaryWriter;
 import io.orgledger.ledger.value.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,17 @@ final class DayIndex {
 
   boolean hasUnbilledUsage(int day) {
     return sumsByDay.containsKey(day);
+  }
+
+  /** Returns the days whose unbilled usage overlaps the half-open range. */
+  List<Integer> listUnbilledDays(long fromMillis, long toMillis) {
+    return sumsByDay.entrySet().stream()
+        .filter(
+            day ->
+                day.getValue().latestMillis() >= fromMillis
+                    && day.getValue().fromMillis() < toMillis)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Records that the entry of {@code day} has {@code slots}, of which there is at least one. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unbilled usage of voided invoices, within one transaction: for each meter, one sum per
@@ -25,12 +26,19 @@ final class ReturnedUsage {
     this.transaction = transaction;
     NameRange range = NameRange.ofPrefix(EntryNames.RETURNED_USAGE_PREFIX);
     for (Entry entry : transaction.scan(range, Usage.MAX_METER_COUNT)) {
-      List<UsageSum> sums = new ArrayList<>();
-      for (BinaryReader reader = new BinaryReader(entry.value()); reader.hasRemaining(); ) {
-        sums.add(new UsageSum(reader.readDecimal(), reader.readSigned(), reader.readSigned()));
-      }
-      sumsByMeter.put(entry.name().substring(EntryNames.RETURNED_USAGE_PREFIX.length()), sums);
+      sumsByMeter.put(
+          entry.name().substring(EntryNames.RETURNED_USAGE_PREFIX.length()),
+          decodeSums(entry.value()));
     }
+  }
+
+  static List<UsageSum> decodeSums(byte @Nullable [] value) {
+    List<UsageSum> sums = new ArrayList<>();
+    for (var reader = new BinaryReader(value == null ? new byte[0] : value);
+        reader.hasRemaining(); ) {
+      sums.add(new UsageSum(reader.readDecimal(), reader.readSigned(), reader.readSigned()));
+    }
+    return sums;
   }
 
   List<UsageSum> getSums(String meter) {

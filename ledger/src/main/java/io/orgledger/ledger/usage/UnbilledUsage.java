@@ -95,6 +95,27 @@ public record UnbilledUsage(
         });
   }
 
+  /**
+   * Bills exactly {@code sums} in a restored state, whose usage before {@code beforeMillis} may
+   * differ from them. The difference stays unbilled. For undone events it is negative, so they are
+   * billed once if they are sent again, and credited if they are not.
+   */
+  public static void takeUsageAgain(
+      Transaction transaction, Map<String, UsageSum> sums, long beforeMillis) {
+    sums.keySet().forEach(meter -> Usage.createMeterIfAbsent(transaction, meter));
+    Map<String, UsageSum> taken = takeUsage(transaction, sums.keySet(), beforeMillis).sums;
+    Map<String, UsageSum> differences = new LinkedHashMap<>();
+    sums.forEach(
+        (meter, sum) -> {
+          var negated = new UsageSum(sum.quantity().negate(), sum.fromMillis(), sum.latestMillis());
+          UsageSum difference = taken.containsKey(meter) ? negated.add(taken.get(meter)) : negated;
+          if (difference.quantity().signum() != 0) {
+            differences.put(meter, difference);
+          }
+        });
+    returnUsage(transaction, differences);
+  }
+
   private void addPricedMeter(String meter, UsageSplit split) {
     if (split.getBillable().quantity().signum() != 0) {
       sums.put(meter, split.getBillable());

@@ -81,6 +81,13 @@ public final class Usage {
     return new MeterUsage(entry.getTotal(), entry.getUnbilled());
   }
 
+  static void createMeterIfAbsent(Transaction transaction, String meter) {
+    if (transaction.get(EntryNames.ofMeter(meter)) == null) {
+      countNewMeter(transaction);
+      transaction.put(EntryNames.ofMeter(meter), new MeterEntry().encode());
+    }
+  }
+
   private static void countNewMeter(Transaction transaction) {
     if (transaction.add(EntryNames.METER_COUNT, 1) > MAX_METER_COUNT) {
       throw new RejectedException(

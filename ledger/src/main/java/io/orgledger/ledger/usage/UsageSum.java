@@ -16,4 +16,11 @@ public record UsageSum(BigDecimal quantity, long fromMillis, long latestMillis) 
         Math.min(fromMillis, other.fromMillis),
         Math.max(latestMillis, other.latestMillis));
   }
+
+  /** Like {@link #equals}, but ignores the scale of the quantity. */
+  public boolean hasSameValues(UsageSum other) {
+    return quantity.compareTo(other.quantity) == 0
+        && fromMillis == other.fromMillis
+        && latestMillis == other.latestMillis;
+  }
 }

@@ -26,6 +26,7 @@ public final class Endpoints {
     new InvoiceEndpoints(owner).addRoutes(router);
     new JobEndpoints(owner).addRoutes(router);
     new EntryEndpoints(owner).addRoutes(router);
+    new HistoryEndpoints(replica).addRoutes(router);
     new OrganizationEndpoints(owner).addRoutes(router);
     new FleetEndpoints(replica, memory.getBudget(), drainEnd).addRoutes(router);
     new StatusEndpoints(replica).addRoutes(router);

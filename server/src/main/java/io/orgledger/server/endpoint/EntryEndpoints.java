@@ -18,8 +18,11 @@ record EntryEndpoints(OwnerCalls owner) {
     router.addRoute("POST", "/v1/orgs/{org}/transactions", this::applyTransaction).allowBody();
     router
         .addRoute("GET", "/v1/orgs/{org}/entries", this::listEntries)
-        .allowParameters("limit", "cursor", "prefix");
-    router.addRoute("GET", "/v1/orgs/{org}/entries/{name}", this::getEntry);
+        .allowParameters(
+            "limit", "cursor", "prefix", PastReads.TIME_PARAMETER, PastReads.VERSION_PARAMETER);
+    router
+        .addRoute("GET", "/v1/orgs/{org}/entries/{name}", this::getEntry)
+        .allowParameters(PastReads.TIME_PARAMETER, PastReads.VERSION_PARAMETER);
   }
 
   private void applyTransaction(Exchange exchange) {

@@ -22,11 +22,15 @@ record InvoiceEndpoints(OwnerCalls owner) {
 
   void addRoutes(HttpRouter router) {
     router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
-    router.addRoute("GET", INVOICES, this::listInvoices).allowParameters("limit", "cursor");
-    router.addRoute(
-        "GET",
-        INVOICE,
-        exchange -> owner.queryById(exchange, Invoices.GET, InvoiceJson::putInvoice));
+    router
+        .addRoute("GET", INVOICES, this::listInvoices)
+        .allowParameters("limit", "cursor", PastReads.TIME_PARAMETER, PastReads.VERSION_PARAMETER);
+    router
+        .addRoute(
+            "GET",
+            INVOICE,
+            exchange -> owner.queryById(exchange, Invoices.GET, InvoiceJson::putInvoice))
+        .allowParameters(PastReads.TIME_PARAMETER, PastReads.VERSION_PARAMETER);
     router.addRoute(
         "POST",
         INVOICE + "/pay",

@@ -2,6 +2,7 @@ package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.PastPoint;
 import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
@@ -9,9 +10,10 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.json.JsonWriter;
+import io.orgledger.ledger.history.PastStates;
+import io.orgledger.ledger.value.IdempotencyKeys;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
-import io.orgledger.ledger.value.Rejections;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.UsageJson;
@@ -21,9 +23,6 @@ import java.util.function.BiConsumer;
 /** Runs an operation on the organization in a request's path, and answers with its outcome. */
 final class OwnerCalls {
   private static final String KEY_HEADER = "Idempotency-Key";
-
-  /** Longer than any event id, so that an event id and an idempotency key never collide. */
-  private static final String KEY_NAMESPACE = "k".repeat(Identifiers.MAX_BYTES);
 
   private final Replica replica;
 
@@ -46,7 +45,14 @@ final class OwnerCalls {
   <I, R> void runQuery(
       Exchange exchange, Query<I, R> query, I input, BiConsumer<JsonWriter, R> putMembers) {
     String org = exchange.getPathParameter("org");
-    sendQueryResult(exchange, replica.query(org, query, input, exchange.getTimeout()), putMembers);
+    PastPoint point = PastReads.findPoint(exchange);
+    sendQueryResult(
+        exchange,
+        point == null
+            ? replica.query(org, query, input, exchange.getTimeout())
+            : PastReads.convertFailure(
+                exchange, PastStates.queryAt(replica.getHistoryReader(), org, point, query, input)),
+        putMembers);
   }
 
   /** Runs a query whose input is the {@code id} in the path. */
@@ -137,7 +143,7 @@ final class OwnerCalls {
       throw new InvalidInputException(
           KEY_HEADER, "have 1 to " + Identifiers.MAX_BYTES + " bytes", key);
     }
-    return RequestId.of(KEY_NAMESPACE + key);
+    return IdempotencyKeys.toRequestId(key);
   }
 
   /** Where in an organization's history a request was answered. */
@@ -147,15 +153,7 @@ final class OwnerCalls {
     }
 
     void sendRejection(String code, String message) {
-      int status =
-          switch (code) {
-            case ErrorCodes.INVALID -> 400;
-            case Rejections.NOT_FOUND -> 404;
-            case ErrorCodes.ID_CONFLICT, ErrorCodes.LIMIT_EXCEEDED -> 422;
-            case ErrorCodes.COMMAND_FAILED -> 500;
-            default -> 409;
-          };
-      sendProblem(status, code, message);
+      sendProblem(RejectionStatuses.getStatus(code), code, message);
     }
 
     void sendProblem(int status, String code, String message) {

@@ -36,9 +36,19 @@ final class UsageEndpoints {
         .allowBody()
         .markOrgsInBody()
         .markAsBatch();
-    router.addRoute(
-        "GET",
-        "/v1/orgs/{org}/usage",
-        exchange -> owner.runQuery(exchange, Usage.READ, Empty.INSTANCE, UsageJson::putMeters));
+    router
+        .addRoute(
+            "GET",
+            "/v1/orgs/{org}/usage",
+            exchange -> {
+              if (HistoryEndpoints.WINDOW_PARAMETERS.stream()
+                  .anyMatch(name -> PastReads.findParameter(exchange, name) != null)) {
+                new HistoryEndpoints(replica).sendWindows(exchange);
+              } else {
+                owner.runQuery(exchange, Usage.READ, Empty.INSTANCE, UsageJson::putMeters);
+              }
+            })
+        .allowParameters(PastReads.TIME_PARAMETER, PastReads.VERSION_PARAMETER)
+        .allowParameters(HistoryEndpoints.WINDOW_PARAMETERS.toArray(String[]::new));
   }
 }

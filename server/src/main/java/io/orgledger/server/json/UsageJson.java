@@ -2,9 +2,14 @@ package io.orgledger.server.json;
 
 import io.orgledger.api.WriteResult;
 import io.orgledger.json.JsonWriter;
+import io.orgledger.ledger.history.UsageWindows;
 import io.orgledger.ledger.usage.UsageReport;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.server.json.EventBatchParser.ParsedEvent;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Usage reports and the results of events. */
 public final class UsageJson {
@@ -25,6 +30,32 @@ public final class UsageJson {
                     .putText("total", Decimals.formatDecimal(usage.total()))
                     .putText("unbilled", Decimals.formatDecimal(usage.unbilled()))
                     .endObject());
+    json.endObject();
+  }
+
+  /** Adds {@code windows}, and each meter's sum over all of them. */
+  public static void putWindows(JsonWriter json, List<UsageWindows.Window> windows) {
+    Map<String, BigDecimal> totals = new TreeMap<>();
+    windows.forEach(
+        window ->
+            window.quantities().forEach((meter, sum) -> totals.merge(meter, sum, BigDecimal::add)));
+    putTotals(json, totals);
+    json.putObjects(
+        "windows",
+        windows,
+        (element, window) ->
+            putTotals(
+                element
+                    .putText("from", window.start().toString())
+                    .putText("to", window.end().toString()),
+                window.quantities()));
+  }
+
+  private static void putTotals(JsonWriter json, Map<String, BigDecimal> totals) {
+    json.beginObject("meters");
+    totals.forEach(
+        (meter, total) ->
+            json.beginObject(meter).putText("total", Decimals.formatDecimal(total)).endObject());
     json.endObject();
   }
 

@@ -1,0 +1,340 @@
+package io.orgledger.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Entry;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.HistoryReader;
+import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.KeyVisitor;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.PastPoint;
+import io.orgledger.api.Query;
+import io.orgledger.api.QueryResult;
+import io.orgledger.api.Replica;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.SavedRequest;
+import io.orgledger.api.Timer;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
+import io.orgledger.ledger.history.Difference;
+import io.orgledger.ledger.history.EventFilter;
+import io.orgledger.ledger.history.EventListing;
+import io.orgledger.ledger.history.RecordedEvent;
+import io.orgledger.ledger.history.Restoration;
+import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.CollectionAnswer;
+import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceLine;
+import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.JobDefinition;
+import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.UnitPrice;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.usage.UsageEvent;
+import io.orgledger.ledger.usage.UsageReport.MeterUsage;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestorationTest {
+  private static final String ORG = "acme";
+  private static final Instant DAY =
+      Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
+
+  private final List<Webhook> collections = new CopyOnWriteArrayList<>();
+  private final InMemoryCluster cluster =
+      InMemoryCluster.start(
+          Ledger.newApplication(
+              new WebhookHandler() {
+                @Override
+                public CompletionStage<CollectionAnswer> collectInvoice(
+                    Outbox.Delivery<Webhook> delivery) {
+                  collections.add(delivery.message());
+                  return CompletableFuture.completedStage(
+                      CollectionAnswer.newBuilder()
+                          .setResult(CollectionResult.COLLECTION_RESULT_PAID)
+                          .build());
+                }
+
+                @Override
+                public CompletionStage<Empty> sendJobWebhook(Outbox.Delivery<Webhook> delivery) {
+                  return CompletableFuture.completedStage(Empty.INSTANCE);
+                }
+              }),
+          1);
+  private final Replica replica = cluster.getReplica(0);
+  private final HistoryReader history = replica.getHistoryReader();
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private <R> WriteResult<R> submitWrite(Write<R> write) {
+    return replica.submit(write, Duration.ofSeconds(60)).join();
+  }
+
+  private <I, R> R runCommand(Command<I, R> command, I input) {
+    return submitWrite(Write.of(ORG, RequestId.random(), command, input)).requireValue();
+  }
+
+  private <I, R> QueryResult<R> runQuery(Query<I, R> query, I input) {
+    return replica.query(ORG, query, input, Duration.ofSeconds(60)).join();
+  }
+
+  private WriteResult<Empty> sendEvent(String id, long quantity) {
+    return submitWrite(Usage.newWrite(ORG, id, UsageEvent.of("api", quantity, DAY)));
+  }
+
+  private List<Long> readUsage() {
+    MeterUsage usage = runQuery(Usage.READ, Empty.INSTANCE).requireValue().meters().get("api");
+    return List.of(usage.total().longValueExact(), usage.unbilled().longValueExact());
+  }
+
+  private long readVersion() {
+    return runQuery(Usage.READ, Empty.INSTANCE).version();
+  }
+
+  private static InvoiceRequest.Builder createRequest(String id, boolean collects) {
+    return InvoiceRequest.newBuilder()
+        .setId(id)
+        .setCurrency("USD")
+        .setCollect(collects)
+        .setUsageBeforeMillis(DAY.plusSeconds(3600).toEpochMilli())
+        .addUnitPrices(UnitPrice.newBuilder().setMeter("api").setPrice("1"));
+  }
+
+  private Restoration restoreVersion(long version) {
+    return Restoration.restoreOrganization(
+            history,
+            write -> replica.submit(write, Duration.ofSeconds(60)),
+            ORG,
+            PastPoint.ofVersion(version))
+        .join();
+  }
+
+  private List<Invoice> listInvoices() {
+    return runQuery(Invoices.LIST, PageRequest.newBuilder().setLimit(100).build())
+        .requireValue()
+        .getInvoicesList();
+  }
+
+  private List<String> listEventIds(String invoiceId) {
+    return EventListing.readPage(
+            history, ORG, new EventFilter(null, null, null), invoiceId, null, 99)
+        .join()
+        .requireValue()
+        .events()
+        .stream()
+        .map(RecordedEvent::id)
+        .toList();
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(Instant.now()).isBefore(deadline);
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  private void waitUntilPaid() {
+    waitUntil(
+        () ->
+            !listInvoices().isEmpty()
+                && listInvoices().get(0).getStatus() == Invoice.Status.STATUS_PAID);
+  }
+
+  @Test
+  void undoneEventsCountOnceWhenTheyAreSentAgain() {
+    long version = sendEvent("kept", 1).version();
+    sendEvent("undone", 2);
+    sendEvent("wrong", 4000);
+
+    Restoration restoration = restoreVersion(version);
+
+    assertThat(restoration.position().version()).isEqualTo(4);
+    assertThat(readUsage()).containsExactly(1L, 1L);
+    assertThat(sendEvent("kept", 1).status()).isEqualTo(WriteResult.Status.DUPLICATE);
+    assertThat(sendEvent("undone", 2).status()).isEqualTo(WriteResult.Status.SAVED);
+    assertThat(sendEvent("undone", 2).status()).isEqualTo(WriteResult.Status.DUPLICATE);
+    assertThat(sendEvent("wrong", 4).status()).isEqualTo(WriteResult.Status.SAVED);
+    assertThat(sendEvent("wrong", 4000).errorCode()).isEqualTo(ErrorCodes.ID_CONFLICT);
+    assertThat(readUsage()).containsExactly(7L, 7L);
+    assertThat(listEventIds(null)).containsExactly("kept", "undone", "wrong");
+  }
+
+  @Test
+  void restoreCanBeUndone() {
+    sendEvent("first", 1);
+    long version = sendEvent("second", 2).version();
+    restoreVersion(1);
+    sendEvent("third", 4);
+
+    restoreVersion(version);
+
+    assertThat(sendEvent("second", 2).status()).isEqualTo(WriteResult.Status.DUPLICATE);
+    assertThat(readUsage()).containsExactly(3L, 3L);
+    assertThat(listEventIds(null)).containsExactly("first", "second");
+  }
+
+  @Test
+  void exportedIdsOmitUndoneWrites() {
+    sendEvent("first", 1);
+    sendEvent("undone", 2);
+    restoreVersion(1);
+    List<Long> versions = new ArrayList<>();
+
+    cluster
+        .getStoreReader()
+        .scanKey(
+            ORG,
+            new KeyVisitor() {
+              @Override
+              public void onStart(long round, long version, boolean paused, long floorMillis) {}
+
+              @Override
+              public void onEntry(Entry entry) {}
+
+              @Override
+              public void onTimer(Timer timer) {}
+
+              @Override
+              public void onOutboxEntry(OutboxEntry entry) {}
+
+              @Override
+              public void onRequest(SavedRequest request) {
+                versions.add(request.version());
+              }
+            })
+        .join();
+
+    assertThat(versions).containsExactlyInAnyOrder(1L, 3L);
+  }
+
+  @Test
+  void uncollectedInvoiceIsRemovedAndItsNumberIsNotReused() {
+    long version = sendEvent("e1", 5).version();
+    runCommand(Invoices.CREATE, createRequest("i1", false).build());
+
+    Restoration preview =
+        Restoration.previewRestore(history, ORG, PastPoint.ofVersion(version)).join();
+    assertThat(preview.difference().invoices())
+        .extracting(Difference.Item::name)
+        .containsExactly("i1");
+    assertThat(readVersion()).isEqualTo(2);
+    restoreVersion(version);
+
+    assertThat(listInvoices()).isEmpty();
+    Invoice invoice = runCommand(Invoices.CREATE, createRequest("i1", false).build());
+    assertThat(List.of(invoice.getNumber(), invoice.getTotal())).containsExactly(2L, 5L);
+  }
+
+  @Test
+  void collectedInvoiceIsKeptAndItsEventsAreBilledOnce() {
+    long version = sendEvent("before", 1).version();
+    sendEvent("resent", 2);
+    sendEvent("wrong", 40);
+    runCommand(Invoices.CREATE, createRequest("i1", true).build());
+    waitUntilPaid();
+    List<Invoice> invoices = listInvoices();
+
+    Restoration restoration = restoreVersion(version);
+
+    assertThat(restoration.keptInvoices()).isEqualTo(invoices);
+    assertThat(listInvoices()).isEqualTo(invoices);
+    assertThat(readUsage()).containsExactly(1L, -42L);
+    assertThat(listEventIds("i1")).containsExactly("before", "resent", "wrong");
+    sendEvent("resent", 2);
+    sendEvent("new", 100);
+    assertThat(runCommand(Invoices.CREATE, createRequest("i2", false).build()).getTotal())
+        .isEqualTo(60);
+    assertThat(readUsage()).containsExactly(103L, 0L);
+    assertThat(listEventIds("i2")).containsExactly("resent", "new");
+    assertThat(collections).hasSize(1);
+  }
+
+  @Test
+  void restoreIntoACollectionKeepsItsResult() {
+    sendEvent("e1", 5);
+    long version =
+        submitWrite(
+                Write.of(
+                    ORG, RequestId.random(), Invoices.CREATE, createRequest("i1", true).build()))
+            .version();
+    waitUntilPaid();
+
+    restoreVersion(version);
+
+    assertThat(listInvoices().get(0).getStatus()).isEqualTo(Invoice.Status.STATUS_PAID);
+    assertThat(readUsage()).containsExactly(5L, 0L);
+  }
+
+  /** With 1, the restore removes the job; with 3, it makes the job's run due again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void jobDoesNotBillACollectedPeriodAgain(long version) {
+    JobDefinition job =
+        JobDefinition.newBuilder()
+            .setId("monthly")
+            .setRunAtMillis(DAY.plusSeconds(3600).toEpochMilli())
+            .setInvoice(
+                createRequest("", true)
+                    .setUsageBeforeMillis(0)
+                    .addLines(InvoiceLine.newBuilder().setAmount(4900)))
+            .build();
+    sendEvent("e1", 5);
+    runCommand(Organizations.PAUSE, Empty.INSTANCE);
+    runCommand(Jobs.PUT, job);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntilPaid();
+
+    assertThat(restoreVersion(version).isPaused()).isTrue();
+    assertThat(runCommand(Jobs.PUT, job).getRunCount()).isZero();
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntil(() -> runQuery(Jobs.GET, "monthly").requireValue().getRunCount() == 1);
+
+    assertThat(listInvoices()).extracting(Invoice::getTotal).containsExactly(4905L);
+    assertThat(collections).hasSize(1);
+  }
+
+  @Test
+  void staleRestoreHoldsOtherWritesUntilTheNextOne() {
+    sendEvent("e1", 1);
+    sendEvent("e2", 2);
+    List<String> codes = new ArrayList<>();
+
+    Restoration.restoreOrganization(
+            history,
+            write -> {
+              codes.add(sendEvent("concurrent-" + codes.size(), 4).errorCode());
+              return replica.submit(write, Duration.ofSeconds(60));
+            },
+            ORG,
+            PastPoint.ofVersion(1))
+        .join();
+
+    assertThat(codes).startsWith("").endsWith(ErrorCodes.RESTORING);
+    assertThat(sendEvent("concurrent-0", 4).status()).isEqualTo(WriteResult.Status.SAVED);
+    assertThat(readUsage()).containsExactly(5L, 5L);
+  }
+}
