@@ -1,19 +1,30 @@
 package io.orgledger.cli;
 
+import io.orgledger.api.FeedRequest;
+import io.orgledger.api.HistoryReader;
 import io.orgledger.api.KeyPartition;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.StoreReader;
+import io.orgledger.backup.ChangeExporter;
 import io.orgledger.backup.Exporter;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.proto.ClusterRecord;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code orgledger export}. */
 @Command(
@@ -30,6 +41,9 @@ import picocli.CommandLine.Parameters;
     })
 final class ExportCommand implements Callable<Integer> {
   private static final int PAGE_SIZE = 2000;
+
+  /** Above an interval of the archive, and the recovery from a crash. */
+  private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(15);
 
   @Mixin StoreOptions store;
   @Mixin BackupOptions backup;
@@ -56,11 +70,39 @@ final class ExportCommand implements Callable<Integer> {
           "A name that the partitions of one export share, so that import refuses a file of another.")
   @Nullable String exportId;
 
+  @Option(
+      names = "--format",
+      paramLabel = "snapshot|changes",
+      description =
+          "changes: the change feed as JSON Lines for a warehouse, and FILE.manifest. It cannot be"
+              + " imported, and has at most 16 partitions. Default: snapshot.")
+  Format format = Format.SNAPSHOT;
+
+  @Option(
+      names = "--since",
+      paramLabel = "MANIFEST",
+      description = "With --format changes: continue after the export that wrote this manifest.")
+  @Nullable Path previousManifest;
+
+  @Spec CommandSpec spec;
+
+  enum Format {
+    SNAPSHOT,
+    CHANGES
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     KeyPartition partition = partitionOption.getPartition();
+    Flags.checkUsage(
+        spec,
+        format == Format.CHANGES || previousManifest == null,
+        "--since needs --format changes");
     ClusterRecord cluster = Bucket.readRecord(store.getLocation());
     String clusterId = HexFormat.of().toHexDigits(cluster.getClusterId());
+    if (format == Format.CHANGES) {
+      return exportChanges(clusterId, partition);
+    }
     try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings());
         var barrier = new ExportBarrier(store.getLocation(), reader, partition, backup)) {
       return backup.reportTotals(
@@ -70,5 +112,41 @@ final class ExportCommand implements Callable<Integer> {
               .setDeliveryObserver(hasIndependentKeys ? null : barrier)
               .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));
     }
+  }
+
+  private int exportChanges(String clusterId, KeyPartition partition)
+      throws IOException, InterruptedException {
+    Flags.checkUsage(
+        spec,
+        !resumeRequested && !hasIndependentKeys && exportId == null,
+        "--format changes takes none of --resume, --independent-keys and --export-id");
+    Flags.parseValue(spec, () -> new FeedRequest(null, 1, null, partition));
+    // The archive's times have microseconds.
+    Instant endTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    ChangeExporter.Summary summary;
+    try (HistoryReader history = HistoryReader.open(store.getLocation())) {
+      summary =
+          new ChangeExporter(history, clusterId, partition, ARCHIVE_TIMEOUT)
+              .exportChanges(file, previousManifest, endTime);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RejectedException rejection) {
+        throw new IOException("cannot continue the feed: " + rejection.getMessage(), e);
+      }
+      throw e;
+    }
+    if (summary.completeTime().isBefore(endTime)) {
+      backup.onProblem(
+          "warning: the archive is complete only up to %s; the next export has the later changes"
+              .formatted(summary.completeTime()));
+    }
+    TextOutput.printDocument(
+        spec.commandLine().getOut(),
+        ReplicaApi.MAPPER
+            .createObjectNode()
+            .put("exported_changes", summary.changeCount())
+            .put("complete_until", summary.completeTime().toString())
+            .put("manifest", file + ChangeExporter.MANIFEST_SUFFIX),
+        backup.jsonRequested);
+    return ExitCode.OK;
   }
 }

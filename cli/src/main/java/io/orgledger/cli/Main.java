@@ -123,6 +123,7 @@ public final class Main implements Callable<Integer> {
     subcommands.put("explain", ExplainCommand.class);
     subcommands.put("jobs", JobsCommand.class);
     subcommands.put("resume", ResumeCommand.class);
+    subcommands.put("restore", RestoreCommand.class);
     subcommands.put("quarantine", QuarantineCommand.class);
     subcommands.put("export", ExportCommand.class);
     subcommands.put("import", ImportCommand.class);

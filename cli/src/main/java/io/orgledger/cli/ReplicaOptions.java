@@ -70,7 +70,8 @@ final class ReplicaOptions {
   @Option(
       names = "--admin-token",
       paramLabel = "TOKEN",
-      description = "The bearer token for erasing an organization. Default: erasing is disabled.")
+      description =
+          "The token for erasing or restoring an organization. Default: both are disabled.")
   @Nullable String adminToken;
 
   @Option(
