@@ -41,14 +41,14 @@ record AnswerCheck(Findings findings) {
       checkCommandFailure(call);
     }
     switch (call.getKind()) {
-      case FAULT, WEBHOOK, BUCKET_SCAN, IDLE_BUCKET_SCAN -> {}
+      case FAULT, RESTORE, WEBHOOK, BUCKET_SCAN, IDLE_BUCKET_SCAN -> {}
       case INIT ->
           findings.checkThat(
               STORE_INTEGRITY,
               call.status() == 200 || call.phase() == Phase.LOAD,
               "init to accept an existing cluster",
               call);
-      case DRY_RUN_TRANSACTION, DRY_RUN_ERASE, READ_USAGE_FROM -> checkRefusal(call);
+      case DRY_RUN_TRANSACTION, DRY_RUN_ERASE, READ_USAGE_SINCE -> checkRefusal(call);
       case FSCK -> checkFsck(call);
       case UNREQUESTED_EXIT ->
           findings.checkThat(AVAILABILITY, false, "no unrequested exit of a process", call);
@@ -148,6 +148,10 @@ record AnswerCheck(Findings findings) {
           Json.getText(response, "org").equals(call.request().org())
               && response.path("round").isIntegralNumber()
               && response.path("version").isIntegralNumber();
+    }
+    if (call.getKind().isPastRead() && outcome.isDefinitive()) {
+      findings.countSituation(Situation.PAST_READ, true);
+      isValid &= call.request().target().equals(Long.toString(call.getVersion()));
     }
     if (call.getKind() == Kind.EVENT && outcome == Outcome.REJECTED) {
       findings.checkThat(

@@ -41,6 +41,10 @@ public final class Checker {
     orgCount++;
     long lastRound = calls.stream().mapToLong(Call::getRound).max().orElse(0);
     roundCount += lastRound;
+    if (orgCalls.stream().anyMatch(call -> call.getKind() == Kind.RESTORE)) {
+      new RestoreCheck(findings, new OrgHistory(orgCalls, List.of())).checkRestore();
+      return;
+    }
     OrgHistory history =
         new OrgHistory(orgCalls, new RequestIdCheck(findings, lastRound).findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();

@@ -46,6 +46,13 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
 
   /** Returns the answers that describe the state at their version without changing it. */
   List<Call> listObservations() {
+    return calls.stream()
+        .filter(call -> isObservation(call) && !call.getKind().isPastRead())
+        .toList();
+  }
+
+  /** Like {@link #listObservations}, with the reads of versions that were no longer current. */
+  List<Call> listAllObservations() {
     return calls.stream().filter(OrgHistory::isObservation).toList();
   }
 

@@ -31,7 +31,7 @@ final class ReplayCheck {
     List<SavedWrite> writes = history.writes();
     int writeIndex = 0;
     for (Call observation :
-        history.listObservations().stream()
+        history.listAllObservations().stream()
             .sorted(Comparator.comparingLong(Call::getVersion))
             .toList()) {
       while (writeIndex < writes.size()
@@ -55,9 +55,9 @@ final class ReplayCheck {
           usage.addEvent(call.request().body());
         }
       }
-      case READ_USAGE, STORE_USAGE -> usage.checkRead(call);
+      case READ_USAGE, STORE_USAGE, PAST_USAGE -> usage.checkRead(call);
       case TRANSACTION -> entries.applyTransaction(call);
-      case LIST_ENTRIES, STORE_ENTRIES -> entries.checkListing(call);
+      case LIST_ENTRIES, STORE_ENTRIES, PAST_ENTRIES -> entries.checkListing(call);
       case CREATE_INVOICE -> invoices.createInvoice(call);
       case PAY, VOID, COLLECT, SETTLE -> invoices.changeStatus(call);
       case ERASE -> {
@@ -66,7 +66,7 @@ final class ReplayCheck {
         entries.eraseEntries();
       }
       case READ_INVOICE -> invoices.checkRead(call);
-      case LIST_INVOICES, LIST_NEWEST_INVOICES -> {
+      case LIST_INVOICES, LIST_NEWEST_INVOICES, PAST_INVOICES -> {
         if (!hasInvoiceJob) {
           invoices.checkPage(call, Json.getElements(call.response(), "invoices"));
         }

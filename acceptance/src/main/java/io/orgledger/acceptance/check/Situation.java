@@ -26,6 +26,8 @@ enum Situation {
   INTERRUPTED_ERASURE("Erasures that were pending under a later holder, or completed by one"),
   ERASED_RETRY("Retries that were answered as erased"),
   SCAN_AFTER_COMPLETION("Bucket scans right after a reported completion, during the load"),
+  PAST_READ("Reads of a past version"),
+  RESTORE("Restores whose events were sent again"),
   STREAM_WRITER_FAULT("Local faults whose target was a stream writer");
 
   private final String description;

@@ -21,6 +21,11 @@ public enum Kind {
   LIST_NEWEST_INVOICES("GET", "/v1/orgs/{org}/invoices?limit=3"),
   LIST_INVOICES("GET", "/v1/orgs/{org}/invoices?limit=100"),
   LIST_ENTRIES("GET", "/v1/orgs/{org}/entries"),
+  /** The target of this and the next two is a version. */
+  PAST_USAGE("GET", "/v1/orgs/{org}/usage?as_of_version={target}"),
+  PAST_ENTRIES("GET", "/v1/orgs/{org}/entries?as_of_version={target}"),
+  PAST_INVOICES("GET", "/v1/orgs/{org}/invoices?limit=3&as_of_version={target}"),
+  LIST_EVENTS("GET", "/v1/orgs/{org}/events"),
   LIST_JOBS("GET", "/v1/orgs/{org}/jobs?limit=1000"),
   LIST_DELIVERIES("GET", "/v1/orgs/{org}/deliveries"),
   /** After the load, the target lists the replicas that were still joining, with commas. */
@@ -31,7 +36,7 @@ public enum Kind {
   /** The parameter is unknown, so this and the next two must be refused. */
   DRY_RUN_TRANSACTION("POST", "/v1/orgs/{org}/transactions?dry_run=true"),
   DRY_RUN_ERASE("DELETE", "/v1/orgs/{org}?dry_run=true"),
-  READ_USAGE_FROM("GET", "/v1/orgs/{org}/usage?from=2027-01-01T00:00:00Z"),
+  READ_USAGE_SINCE("GET", "/v1/orgs/{org}/usage?since=2027-01-01T00:00:00Z"),
   READ_READINESS("GET", "/readyz"),
   READ_MEMBERS("GET", "/v1/members"),
   /** {@code orgledger get}. The status is 200 for exit code 0. */
@@ -42,6 +47,8 @@ public enum Kind {
   EXPORT,
   /** One organization of a {@link #LIST_ORGS} or {@link #SCAN_ORGS} listing. */
   LISTED_ORG,
+  /** {@code orgledger restore}. The target is a version. */
+  RESTORE,
   /** {@code orgledger init}. */
   INIT,
   /** A search of the bucket. The response lists the objects that have the target as a marker. */
@@ -82,7 +89,11 @@ public enum Kind {
   }
 
   public boolean hasUnknownParameter() {
-    return this == DRY_RUN_TRANSACTION || this == DRY_RUN_ERASE || this == READ_USAGE_FROM;
+    return this == DRY_RUN_TRANSACTION || this == DRY_RUN_ERASE || this == READ_USAGE_SINCE;
+  }
+
+  public boolean isPastRead() {
+    return this == PAST_USAGE || this == PAST_ENTRIES || this == PAST_INVOICES;
   }
 
   public boolean isStoreRead() {

@@ -101,6 +101,9 @@ public final class Session {
     startLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
     startLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
     startLoop(() -> settlements.collectAndSettle(ThreadLocalRandom.current()), 0);
+    var restores = new Restores(retryingClient, organizations, store);
+    Random restoreRandom = new Random(random.nextLong());
+    startLoop(() -> restores.runScenario(restoreRandom), 4000);
     printProgress("load started");
   }
 

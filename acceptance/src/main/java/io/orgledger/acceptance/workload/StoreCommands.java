@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,15 @@ final class StoreCommands {
 
   void readEntries(String org) {
     recordCommand(Request.ofRead(Kind.STORE_ENTRIES, org), "get", "--entries", org);
+  }
+
+  Call runRestore(String org, long version) {
+    return recordCommand(
+        Request.ofRead(Kind.RESTORE, org, Long.toString(version)),
+        "restore",
+        "--json",
+        "--at-version=" + version,
+        org);
   }
 
   /** The cluster exists, so this must change nothing and print its id. */
@@ -92,10 +102,10 @@ final class StoreCommands {
     }
   }
 
-  private void recordCommand(Request request, String... arguments) {
+  private Call recordCommand(Request request, String... arguments) {
     long startMicros = recorder.getTimeMicros();
     Output output = runCommand(arguments);
-    recorder.recordCall(
+    return recorder.recordCall(
         request,
         startMicros,
         output.succeeded() ? 200 : Call.NO_RESPONSE,
@@ -108,12 +118,14 @@ final class StoreCommands {
     List<String> command = new ArrayList<>(List.of(deployment.launcher()));
     command.addAll(List.of(arguments));
     command.addAll(deployment.listStoreFlags());
+    Map<String, String> environment = new HashMap<>(deployment.environment());
+    environment.put("ORGLEDGER_ADMIN_TOKEN", deployment.adminToken());
     try {
       Path stdoutFile = Files.createTempFile("acceptance", ".out");
       Path stderrFile = Files.createTempFile("acceptance", ".err");
       try {
         Process process =
-            ChildProcess.newBuilder(command, deployment.environment())
+            ChildProcess.newBuilder(command, environment)
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile())
                 .start();

@@ -24,6 +24,9 @@ final class Worker {
           Kind.LIST_NEWEST_INVOICES,
           Kind.READ_INVOICE,
           Kind.READ_OWNER);
+  private static final List<Kind> PAST_KINDS =
+      List.of(Kind.PAST_USAGE, Kind.PAST_ENTRIES, Kind.PAST_INVOICES);
+  private static final int PAST_READ_PERIOD = 20;
   private static final int MAX_REPLAY_CANDIDATES = 2000;
   private static final long BILLING_PERIOD_MILLIS = 1000;
 
@@ -49,7 +52,7 @@ final class Worker {
     factory = new RequestFactory(random);
   }
 
-  /** Sends one read, without a retry. */
+  /** Sends one read, and sometimes one of an earlier version, without a retry. */
   void sendRead() {
     Kind kind = READ_KINDS.get(random.nextInt(READ_KINDS.size()));
     String target = kind == Kind.READ_INVOICE ? pickInvoiceId() : "";
@@ -57,6 +60,12 @@ final class Worker {
         client.sendRequest(replica, Request.ofRead(kind, organizations.pickActive(random), target));
     if (!call.getOutcome().isDefinitive()) {
       Tasks.sleepMillis(50);
+    } else if (random.nextInt(PAST_READ_PERIOD) == 0) {
+      long version =
+          Math.max(0, call.getVersion() - (long) Math.pow(5000, random.nextDouble()) + 1);
+      Kind pastKind = PAST_KINDS.get(random.nextInt(PAST_KINDS.size()));
+      client.sendRequest(
+          replica, Request.ofRead(pastKind, call.request().org(), Long.toString(version)));
     }
   }
 
@@ -94,7 +103,7 @@ final class Worker {
     client.sendRequest(
         replica,
         random.nextBoolean()
-            ? Request.ofRead(Kind.READ_USAGE_FROM, org)
+            ? Request.ofRead(Kind.READ_USAGE_SINCE, org)
             : RequestFactory.newWrite(
                 Kind.DRY_RUN_TRANSACTION, org, "", factory.newTransaction(org).body()));
   }

@@ -70,6 +70,12 @@ final class CheckerTest {
   private static List<Defect> listLedgerDefects() {
     return List.of(
         inResponse(NO_LOST_WRITE, "last saved write", "final usage", "/version", "4"),
+        inResponse(USAGE, "meters", "past usage", "/meters/api/total", "'3'"),
+        inResponse(ANSWER_FORMAT, "documented", "past usage", "/version", "2"),
+        inResponse(USAGE, "restored meters", "restored usage", "/meters/api/total", "'3'"),
+        inResponse(USAGE, "meters", "resent usage", "/meters/api/total", "'5'"),
+        inResponse(APPLIED_ONCE, "listed events", "resent events", "/events/1/id", "'e1'"),
+        new Defect(AVAILABILITY, "a restore", history -> history.removeStep("resent events")),
         inResponse(ONE_HISTORY, "each version", "pay", "/version", "3"),
         inResponse(ONE_HISTORY, "each version", "transaction", "/version", "9"),
         inResponse(ROUND_ORDER, "not to decrease", "pay", "/round", "1"),

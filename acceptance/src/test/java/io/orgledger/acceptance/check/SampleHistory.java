@@ -74,6 +74,7 @@ final class SampleHistory {
     ReissueSample.addSteps(this);
     JobEditSample.addSteps(this);
     ErasureSample.addSteps(this);
+    HistorySample.addSteps(this);
   }
 
   private void addLedgerSteps() {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The ledger's part of one seed: its load during the faults, and the check of its history. */
 public final class LedgerRun {
@@ -49,6 +50,10 @@ public final class LedgerRun {
   private final PeriodWorkload periods;
   private final JobEditWorkload jobEdits;
   private final ErasureWorkload erasures;
+
+  /** Null if the cluster keeps no history. */
+  private final @Nullable RestoreWorkload restores;
+
   private final int keyCount;
 
   private LedgerRun(SimulatedCluster cluster, Sampler sampler) {
@@ -61,13 +66,20 @@ public final class LedgerRun {
     workload = new LedgerWorkload(world, sampler, NAMES, client);
     jobEdits = new JobEditWorkload(world, sampler, NAMES, client, workload.getKeyCount());
     erasures = new ErasureWorkload(cluster, sampler, inspector);
+    restores =
+        cluster.getSettings().engine().history().isEnabled() ? new RestoreWorkload(cluster) : null;
     keyCount = workload.getKeyCount() + 1;
   }
 
   /** Registers the ledger with a cluster that has no replica yet, and starts the load. */
   public static LedgerRun start(SimulatedCluster cluster, Sampler sampler) {
     var run = new LedgerRun(cluster, sampler);
-    cluster.setOtherApplication(Ledger.newApplication(run.receiver));
+    if (run.restores == null) {
+      cluster.setOtherApplication(Ledger.newApplication(run.receiver));
+    } else {
+      cluster.setOtherApplication(run.restores.createApplication(run.receiver));
+      run.restores.start();
+    }
     run.workload.start();
     run.periods.start();
     run.erasures.start();
@@ -81,6 +93,9 @@ public final class LedgerRun {
     periods.stop();
     erasures.stop();
     jobEdits.stop();
+    if (restores != null) {
+      restores.stop();
+    }
     client.stop();
     receiver.stopFailures();
   }
@@ -93,6 +108,9 @@ public final class LedgerRun {
     periods.settleBeforeLateAnswer();
     periods.collectOpenInvoices();
     erasures.checkErasure();
+    if (restores != null) {
+      restores.checkFinalState();
+    }
     workload.sendClosingInvoices();
     jobEdits.sendFinalResume();
     client.resolveWrites();

@@ -105,6 +105,11 @@ public final class ReferenceModel {
     };
   }
 
+  /** Checks the state of a past version. */
+  void checkPastRead(String key, Observation observation) {
+    observeSaved(key, observation);
+  }
+
   /** Checks that an outbox message leaves only after the write that enqueued it is saved. */
   public void checkDelivery(String key, SimulatedApplication.Message message) {
     observeSaved(key, message.enqueuedAt());

@@ -27,6 +27,8 @@ import java.util.TreeMap;
  */
 public final class SimulatedApplication {
   static final String NEGATIVE_BALANCE = "negative_balance";
+  static final Query<Empty, Observation> QUERY =
+      Query.of("observe", 1, Codec.EMPTY, Observation.CODEC, SimulatedApplication::observeState);
 
   private static final String DIGEST = "digest";
   private static final int SCAN_LIMIT = 10_000;
@@ -40,7 +42,6 @@ public final class SimulatedApplication {
   private final ReferenceModel model;
   private final ClockAudit clockAudit;
   private final Command<Action, Observation> command;
-  private final Query<Empty, Observation> query;
   private final Outbox<Message, Empty> outbox;
 
   /** An outbox message. */
@@ -68,7 +69,6 @@ public final class SimulatedApplication {
     command =
         Command.of("act", 1, Action.CODEC, Observation.CODEC, this::applyAction)
             .withRequestHash(Action::id);
-    query = Query.of("observe", 1, Codec.EMPTY, Observation.CODEC, this::observeState);
     outbox =
         new Outbox<>(
             "effects",
@@ -83,7 +83,7 @@ public final class SimulatedApplication {
   public Application createDefinitions(Outbox.Handler<Message, Empty> handler) {
     return Application.newBuilder()
         .addCommand(command)
-        .addQuery(query)
+        .addQuery(QUERY)
         .addOutbox(outbox, handler)
         .build();
   }
@@ -93,7 +93,7 @@ public final class SimulatedApplication {
   }
 
   public Request encodeRead(String key) {
-    return Messages.encodeQuery(key, query, Empty.INSTANCE);
+    return Messages.encodeQuery(key, QUERY, Empty.INSTANCE);
   }
 
   private Observation applyAction(Transaction transaction, Action action) {
@@ -148,7 +148,7 @@ public final class SimulatedApplication {
     }
   }
 
-  private Observation observeState(StateView view, Empty input) {
+  private static Observation observeState(StateView view, Empty input) {
     return new Observation(view.getVersion(), view.getLong(DIGEST), computeChecksum(view));
   }
 

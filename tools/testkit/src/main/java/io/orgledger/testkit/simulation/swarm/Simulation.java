@@ -6,6 +6,7 @@ import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import io.orgledger.testkit.simulation.ledger.LedgerRun;
 import io.orgledger.testkit.simulation.model.ArchiveCheck;
+import io.orgledger.testkit.simulation.model.PastReadCheck;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -96,6 +97,11 @@ public final class Simulation {
             ? new ArchiveCheck(
                 cluster.getWorld(), cluster.getAudit(), cluster.getModel(), workload.getKeys())
             : null;
+    PastReadCheck pastReads =
+        history == null
+            ? null
+            : new PastReadCheck(
+                cluster.getWorld(), cluster.getAudit(), cluster.getModel(), workload.getKeys());
     var reservations = new ReservationFaults(cluster, processes, workload.getKeys());
     reservations.start();
     workload.start();
@@ -117,6 +123,9 @@ public final class Simulation {
     blocking.checkOtherWrites();
     if (history != null) {
       history.checkAllWrites();
+    }
+    if (pastReads != null) {
+      pastReads.finish();
     }
     Map<Property, Long> ledgerCheckCounts = ledger == null ? Map.of() : ledger.finish();
     if (faults.hasShardCuts()) {
