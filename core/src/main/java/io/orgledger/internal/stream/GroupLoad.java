@@ -20,6 +20,10 @@ record GroupLoad(long writesPerSecond, int messageWeight) {
   private static final int TARGET_MESSAGE_WEIGHT = 18 * FULL_MESSAGE_WEIGHT;
 
   private static final double GRANT_FACTOR = 1.25;
+
+  /** The seal of a log in its own stream needs a scan of the slots, so its move has priority. */
+  private static final double WRITER_GRANT_FACTOR = 1.4;
+
   private static final double SHEDDING_FACTOR = 1.5;
 
   static GroupLoad ofHolder(long writesPerSecond) {
@@ -42,8 +46,8 @@ record GroupLoad(long writesPerSecond, int messageWeight) {
             (double) messageWeight / TARGET_MESSAGE_WEIGHT);
   }
 
-  boolean isWithinGrantLimit(StreamSettings settings) {
-    return computeUtilization(settings) <= GRANT_FACTOR;
+  boolean isWithinGrantLimit(StreamSettings settings, boolean leavesOwnStream) {
+    return computeUtilization(settings) <= (leavesOwnStream ? WRITER_GRANT_FACTOR : GRANT_FACTOR);
   }
 
   boolean requiresShedding(StreamSettings settings) {

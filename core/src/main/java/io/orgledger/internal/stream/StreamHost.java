@@ -93,7 +93,7 @@ final class StreamHost {
     boolean hasCapacity =
         sumLoad(group)
             .add(GroupLoad.ofHolder(request.getWritesPerSecond()))
-            .isWithinGrantLimit(settings);
+            .isWithinGrantLimit(settings, request.getLeavesOwnStream());
     if (!isAvailable()
         || !request.getZone().equals(settings.zone())
         || (request.getRequiresGroup() && group.isEmpty())

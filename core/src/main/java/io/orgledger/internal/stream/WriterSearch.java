@@ -67,6 +67,7 @@ final class WriterSearch {
             .setWritesPerSecond(writesPerSecond)
             .setRequiresGroup(candidate.requiresGroup())
             .setRequiresSpareCpu(candidate.requiresSpareCpu())
+            .setLeavesOwnStream(candidate.leavesOwnStream())
             .build();
     request = sent;
     peers.sendMessage(candidate.logId(), StreamMessage.newBuilder().setAttachRequest(sent));

@@ -40,10 +40,12 @@ final class WriterSelector {
    *
    * @param requiresGroup whether it must refuse unless it has other attachments
    * @param requiresSpareCpu whether it must refuse if it is busy
+   * @param leavesOwnStream whether the log is attached to the stream that it writes itself
    */
-  record Candidate(long logId, boolean requiresGroup, boolean requiresSpareCpu) {
+  record Candidate(
+      long logId, boolean requiresGroup, boolean requiresSpareCpu, boolean leavesOwnStream) {
     Candidate requireSpareCpu() {
-      return new Candidate(logId, requiresGroup, /* requiresSpareCpu= */ true);
+      return new Candidate(logId, requiresGroup, /* requiresSpareCpu= */ true, leavesOwnStream);
     }
   }
 
@@ -90,15 +92,22 @@ final class WriterSelector {
    * stream is last, since the seal of a crashed writer's log would have to scan its slots.
    */
   List<Candidate> listRetainedWriters(GroupLoad load) {
+    return listRetainedWriters(load, /* leavesOwnStream= */ false);
+  }
+
+  private List<Candidate> listRetainedWriters(GroupLoad load, boolean leavesOwnStream) {
     return selectRetained(listGroups()).stream()
-        .filter(status -> getLoad(status).add(load).isWithinGrantLimit(settings))
+        .filter(status -> getLoad(status).add(load).isWithinGrantLimit(settings, leavesOwnStream))
         .sorted(
             Comparator.comparing((WriterStatus status) -> status.getLogId() == logId)
                 .thenComparingDouble(status -> getLoad(status).computeUtilization(settings)))
         .map(
             status ->
                 new Candidate(
-                    status.getLogId(), /* requiresGroup= */ true, /* requiresSpareCpu= */ false))
+                    status.getLogId(),
+                    /* requiresGroup= */ true,
+                    /* requiresSpareCpu= */ false,
+                    leavesOwnStream))
         .toList();
   }
 
@@ -115,7 +124,8 @@ final class WriterSelector {
   /** A large fleet has more full streams than a move has candidates. */
   private boolean hasCapacity(long writerLogId, GroupLoad load) {
     Entry entry = entriesByLogId.get(writerLogId);
-    return (entry == null ? load : getLoad(entry.status()).add(load)).isWithinGrantLimit(settings);
+    return (entry == null ? load : getLoad(entry.status()).add(load))
+        .isWithinGrantLimit(settings, /* leavesOwnStream= */ false);
   }
 
   /**
@@ -129,10 +139,11 @@ final class WriterSelector {
             .anyMatch(status -> status.getLogId() == writerLogId);
     boolean isBusy =
         groups.stream().anyMatch(status -> status.getLogId() == writerLogId && status.getBusy());
+    boolean isOwnStream = writerLogId == logId;
     List<Candidate> candidates =
         isBusy
             ? listAllWriters(load)
-            : isSurplus || writerLogId == logId ? listRetainedWriters(load) : List.of();
+            : isSurplus || isOwnStream ? listRetainedWriters(load, isOwnStream) : List.of();
     return candidates.stream()
         .filter(candidate -> candidate.logId() != writerLogId)
         .limit(MAX_MOVE_CANDIDATE_COUNT)
@@ -164,7 +175,10 @@ final class WriterSelector {
         .map(
             member ->
                 new Candidate(
-                    member.logId(), /* requiresGroup= */ false, /* requiresSpareCpu= */ false))
+                    member.logId(),
+                    /* requiresGroup= */ false,
+                    /* requiresSpareCpu= */ false,
+                    /* leavesOwnStream= */ false))
         .toList();
   }
 

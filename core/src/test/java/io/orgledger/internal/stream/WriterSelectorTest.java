@@ -62,6 +62,19 @@ class WriterSelectorTest {
   }
 
   @Test
+  void movesOnlyLogInItsOwnStreamToFullGroup() {
+    WriterSelector selector = createSelector(State.JOINED, State.JOINED);
+    selector.recordStatus(createStatus(OWN_LOG_ID, /* startMillis= */ 10).build());
+    selector.recordStatus(
+        createStatus(2, /* startMillis= */ 20).setWritesPerSecond(10_000).build());
+
+    assertThat(getLogIds(selector.listRetainedWriters(LOAD))).doesNotContain(2L);
+    assertThat(selector.listBetterWriters(OWN_LOG_ID, LOAD))
+        .singleElement()
+        .matches(candidate -> candidate.logId() == 2 && candidate.leavesOwnStream());
+  }
+
+  @Test
   void asksMembersInOrderOfLoadClass() {
     List<Member> members = createMembers(State.JOINED, State.JOINED, State.JOINED, State.JOINED);
     for (int spareIndex = 0; spareIndex < members.size(); spareIndex++) {
