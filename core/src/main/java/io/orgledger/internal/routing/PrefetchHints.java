@@ -6,6 +6,7 @@ import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.routing.Call.Location;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Tells successors which keys have calls waiting at a suspect, so that they read ahead. */
@@ -37,18 +38,26 @@ final class PrefetchHints {
     if (suspectLogIds.isEmpty()) {
       return;
     }
-    // Members that are unresponsive together, as in a split, are probably sealed together.
+    List<Call> calls =
+        pending.selectCalls(
+            call ->
+                (call.location == Location.FORWARDED || call.location == Location.DELAYED)
+                    && !call.hinted
+                    && suspectLogIds.contains(call.targetLogId));
+    if (calls.isEmpty()) {
+      return;
+    }
+    // Members that fail together, as in a split or the loss of a zone, are probably sealed
+    // together.
     Placement survivors =
         membership
             .getView()
             .getPlacement()
-            .selectMembers(member -> !unresponsiveLogIds.contains(member.logId()));
-    for (Call call :
-        pending.selectCalls(
-            call ->
-                call.location == Location.FORWARDED
-                    && !call.hinted
-                    && suspectLogIds.contains(call.targetLogId))) {
+            .selectMembers(
+                member ->
+                    !unresponsiveLogIds.contains(member.logId())
+                        && !membership.isSuspected(member.logId()));
+    for (Call call : calls) {
       call.hinted = true;
       Member successor = survivors.findPreferredOwner(call.keyHash);
       if (successor != null && !call.isNoTakeoverRead()) {

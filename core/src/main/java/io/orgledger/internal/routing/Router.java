@@ -183,6 +183,7 @@ public final class Router {
       membership.reportUnresponsive(logId);
     }
     calls.forEach(this::delayCall);
+    sweeper.hintIfSuspected(logId);
     lanes.onMessagesLost(logId);
   }
 

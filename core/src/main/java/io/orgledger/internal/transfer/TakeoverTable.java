@@ -17,11 +17,13 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,13 @@ final class TakeoverTable implements Takeover.Host {
 
   /** Covers a seal wait. A prefetch that has not started by then is dropped. */
   private static final long HINT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /**
+   * This many prefetches in each {@link #HINT_TIMEOUT_NANOS} start whatever the load. That covers a
+   * failover, whose compilations alone lower the pace to its minimum, and at most doubles the reads
+   * that false suspicions cause on a busy machine.
+   */
+  private static final int UNPACED_PREFETCH_COUNT = 128;
 
   interface TakeoverFactory {
     Takeover createTakeover(String key, Takeover.Host host, Reservation memory);
@@ -65,6 +74,9 @@ final class TakeoverTable implements Takeover.Host {
   private final Set<String> keyEntries = new HashSet<>();
 
   private final Map<Long, Long> firstOfferNanosBySealedLog = new HashMap<>();
+
+  /** The times of the recent hints whose prefetches were not paced, oldest first. */
+  private final Queue<Long> unpacedHintNanos = new ArrayDeque<>();
 
   TakeoverTable(
       Scheduler scheduler,
@@ -131,7 +143,7 @@ final class TakeoverTable implements Takeover.Host {
     List.copyOf(takeovers.values()).forEach(Takeover::runTick);
   }
 
-  /** Prefetches use only the CPU that is free, since an overloaded fleet has many suspicions. */
+  /** Only a bounded number of prefetches is unpaced: an overloaded fleet has many suspicions. */
   void receiveHint(PrefetchHint hint) {
     String key = hint.getKey();
     if (placement.isDraining()
@@ -146,9 +158,17 @@ final class TakeoverTable implements Takeover.Host {
       long hintNanos = scheduler.getNanos();
       suspectLogIds.add(hint.getLogId());
       takeover.deferStart(
-          HINT_TIMEOUT_NANOS,
+          tryBypassPace(hintNanos) ? 0 : HINT_TIMEOUT_NANOS,
           () -> suspectLogIds.contains(hint.getLogId()) && tryStartPrefetch(key, hintNanos));
     }
+  }
+
+  private boolean tryBypassPace(long hintNanos) {
+    while (!unpacedHintNanos.isEmpty()
+        && hintNanos - unpacedHintNanos.element() >= HINT_TIMEOUT_NANOS) {
+      unpacedHintNanos.remove();
+    }
+    return unpacedHintNanos.size() < UNPACED_PREFETCH_COUNT && unpacedHintNanos.add(hintNanos);
   }
 
   /** Cancels the prefetches that have not started if their suspect saves writes again. */

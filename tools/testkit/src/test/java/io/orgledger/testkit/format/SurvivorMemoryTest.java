@@ -118,6 +118,14 @@ class SurvivorMemoryTest {
     List<String> keys = writeKeysAndCrash(3);
     SimulatedReplica survivor = bucket.startReplica("survivor", SURVIVOR_BYTES, application);
     writeKeys(survivor, keys);
+    // Acknowledged takeovers and trims free memory of the recoveries, in which further keys fit.
+    double recoveryBytes;
+    do {
+      recoveryBytes = survivor.getMetric("recovery_memory_bytes");
+      writeKeys(
+          survivor, keys.stream().filter(name -> !survivor.holdsKey(name)).limit(500).toList());
+      bucket.world.runFor(Duration.ofSeconds(15));
+    } while (survivor.getMetric("recovery_memory_bytes") != recoveryBytes);
     String key = keys.stream().filter(name -> !survivor.holdsKey(name)).findFirst().orElseThrow();
     bucket
         .world

@@ -105,6 +105,37 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void prefetchesKeysOfKilledHolderOnBusyMachine() {
+    List<String> keys = Scenario.findKeys("a", "b", "c").limit(50).toList();
+    submitWrites(holder, keys).forEach(scenario::waitForResponse);
+    successor.getProcess().setExternalCpuLoad(0.9);
+    holder.getProcess().crash();
+
+    submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
+
+    assertThat(successor.getMetric("takeover_prefetch_hits_total")).isEqualTo(keys.size());
+  }
+
+  @Test
+  void sendsNoHintToSuccessorThatIsSuspectedToo() {
+    SimulatedReplica nextInRank = scenario.startReplica("d");
+    scenario.startReplica("e");
+    List<String> keys = Scenario.findKeys("a", "d", "b", "c", "e").limit(5).toList();
+    String otherKey = Scenario.findKeys("d", "b", "a", "c", "e").findFirst().orElseThrow();
+    submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
+    scenario.saveWrite(entryPoint, scenario.createWrite(otherKey));
+    holder.getProcess().crash();
+    nextInRank.getProcess().crash();
+    Call call = submitWrites(entryPoint, List.of(otherKey)).get(0);
+    scenario.world.runFor(Duration.ofMillis(5));
+
+    submitWrites(entryPoint, keys).forEach(scenario::waitForResponse);
+
+    assertThat(scenario.waitForResponse(call)).matches(Call::isAcknowledged);
+    assertThat(successor.getMetric("takeover_prefetch_hits_total")).isEqualTo(keys.size() + 1);
+  }
+
+  @Test
   void prefetchesAttachedLogWithoutReadingSlots() {
     scenario.isolateReplica(holder);
     List<String> requestedNames = new ArrayList<>();
