@@ -13,6 +13,7 @@ import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,38 @@ class FailureDetectionTest {
 
     // The tick of the first ping, a tick of margin, and the seal's put with its gossip.
     assertThat(fleet.waitUntilFirstAreSealed(1)).isLessThan(toleranceMillis + 300);
+  }
+
+  /** The root of a busy log that is attached to a stream is large, and its put is slow. */
+  @SeededTest
+  void losesNoTickOfSealWaitToMonitorsFirstCommit(long seed) {
+    // With an even seed the fleet has no load, so that no root put is in flight either.
+    Fleet fleet = Fleet.start(2 * seed, 8);
+    String rootName = ObjectNames.getRootName(fleet.get(0).getLogId());
+    fleet
+        .world
+        .getStore()
+        .addRule(
+            request -> request.method() == Method.PUT && !request.name().equals(rootName),
+            StoreFault.NONE,
+            Duration.ofMillis(100));
+    List<String> putNames = new ArrayList<>();
+    fleet.get(0).process.pause();
+    fleet
+        .world
+        .getStore()
+        .setFaultSelector(
+            request -> {
+              if (request.method() == Method.PUT) {
+                putNames.add(request.name());
+              }
+              return StoreFault.NONE;
+            });
+
+    // The tick of the first ping, the suspicion and the seal wait.
+    fleet.runForMillis(100 + 300 + 800 + 5);
+
+    assertThat(putNames).contains(rootName);
   }
 
   @SeededTest
