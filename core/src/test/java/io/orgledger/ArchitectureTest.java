@@ -57,6 +57,7 @@ class ArchitectureTest {
           "balance",
           "membership",
           "upgrade",
+          "standby",
           "fsck",
           "routing",
           "key",

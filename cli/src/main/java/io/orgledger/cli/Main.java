@@ -127,6 +127,8 @@ public final class Main implements Callable<Integer> {
     subcommands.put("quarantine", QuarantineCommand.class);
     subcommands.put("export", ExportCommand.class);
     subcommands.put("import", ImportCommand.class);
+    subcommands.put("replicate", ReplicateCommand.class);
+    subcommands.put("promote", PromoteCommand.class);
     subcommands.put("fsck", FsckCommand.class);
     subcommands.put("migrate", MigrateCommand.class);
     subcommands.put("rotate-peer-keys", RotatePeerKeysCommand.class);

@@ -92,16 +92,33 @@ public final class StoreOptions {
     instanceMetadataEnabled = Boolean.TRUE.equals(instanceMetadataEnabled);
   }
 
+  /** Returns a location with the same connection settings, and by default the same endpoints. */
+  StoreLocation getOtherLocation(
+      List<String> otherUrls, List<String> otherEndpoints, @Nullable String region) {
+    return Flags.parseValue(
+        spec,
+        () -> {
+          StoreLocation.Builder builder =
+              createBuilder(otherUrls, otherEndpoints.isEmpty() ? endpoints : otherEndpoints);
+          return (region == null ? builder : builder.setRegion(region)).build();
+        });
+  }
+
   private StoreLocation buildLocation() {
-    StoreLocation.Builder builder =
-        StoreLocation.newBuilder().setDirectMinioAllowed(directMinioAllowed);
-    urls.forEach(builder::addUrl);
-    endpoints.forEach(builder::addEndpoint);
+    StoreLocation.Builder builder = createBuilder(urls, endpoints);
     zonalUrls.forEach(builder::addZonalUrl);
     zonalEndpoints.forEach(builder::addZonalEndpoint);
     if (clusterId != null) {
       builder.setClusterId(clusterId);
     }
+    return builder.build();
+  }
+
+  private StoreLocation.Builder createBuilder(List<String> storeUrls, List<String> storeEndpoints) {
+    StoreLocation.Builder builder =
+        StoreLocation.newBuilder().setDirectMinioAllowed(directMinioAllowed);
+    storeUrls.forEach(builder::addUrl);
+    storeEndpoints.forEach(builder::addEndpoint);
     if (trustedCertificates != null) {
       builder.setTrustedCertificates(trustedCertificates);
     }
@@ -111,6 +128,6 @@ public final class StoreOptions {
     if (instanceMetadataEnabled != null) {
       builder.setInstanceMetadataEnabled(instanceMetadataEnabled);
     }
-    return builder.build();
+    return builder;
   }
 }

@@ -135,7 +135,10 @@ final class TestDeployment implements AutoCloseable {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(server.getUrl() + path))
             .version(HttpClient.Version.HTTP_1_1)
-            .header("Authorization", "Bearer " + (method.equals("DELETE") ? ADMIN_TOKEN : TOKEN))
+            .header(
+                "Authorization",
+                "Bearer "
+                    + (method.equals("DELETE") || path.endsWith("/erasure") ? ADMIN_TOKEN : TOKEN))
             .header("Idempotency-Key", idempotencyKey)
             .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
             .build();

@@ -7,6 +7,7 @@ import io.orgledger.internal.bucket.BlockingShard.StoredRecord;
 import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.s3.S3Dialects;
 import io.orgledger.internal.s3.S3Signer;
@@ -14,6 +15,7 @@ import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.Standbys;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -118,12 +120,12 @@ public final class Bucket {
    */
   public static Bucket open(EventLoop loop, StoreLocation location, Metrics metrics) {
     Access access = location.isLoopback() ? Access.CREATE : Access.PROBE;
-    return new Bucket(loop, location, metrics, access).upgradeFormat(loop);
+    return new Bucket(loop, location, metrics, access).checkWritable().upgradeFormat(loop);
   }
 
   /** Like {@link #open}, but creates a missing cluster in any store. */
   public static Bucket openOrCreate(EventLoop loop, StoreLocation location, Metrics metrics) {
-    return new Bucket(loop, location, metrics, Access.CREATE).upgradeFormat(loop);
+    return new Bucket(loop, location, metrics, Access.CREATE).checkWritable().upgradeFormat(loop);
   }
 
   /** Creates a missing cluster at {@code level}, and leaves an existing one as it is. */
@@ -259,6 +261,20 @@ public final class Bucket {
           "%s refuses an object of %d bytes (%s): raise the size limit of the store or its proxy"
               .formatted(shard, REQUIRED_OBJECT_BYTES, refusal.join().reason()));
     }
+  }
+
+  /** Throws if the cluster is a standby, or if one has replaced it. */
+  Bucket checkWritable() {
+    String refusal = Standbys.findWriteRefusal(stored.record());
+    if (refusal != null) {
+      throw Futures.newFailure("cannot write to " + shards.get(0) + ": " + refusal);
+    }
+    return this;
+  }
+
+  /** Returns what another cluster stores of this one. */
+  ClusterLink createLink() {
+    return ClusterLinks.createLink(stored.record().getClusterId(), location, signer.getRegion());
   }
 
   private Bucket upgradeFormat(EventLoop loop) {

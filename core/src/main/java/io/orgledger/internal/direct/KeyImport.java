@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.Limits;
+import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.execution.ImportedState;
 import io.orgledger.internal.execution.OperationRunner;
@@ -19,6 +20,7 @@ import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.standby.CopyRequest;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
@@ -67,6 +69,7 @@ final class KeyImport {
 
   private long waitDeadlineNanos;
   private boolean sealAttempted;
+  private long loadedVersion;
 
   private KeyImport(
       StoreOperation<ImportStatus> operation,
@@ -170,6 +173,7 @@ final class KeyImport {
       createKey(EndedRound.ofAbsentHead(key), /* previousVersion= */ 0, List.of());
       return;
     }
+    loadedVersion = stored.state.getVersion();
     stored.read(
         (view, pins) -> Optional.ofNullable(VacantState.findRejections(stored.state, pins)),
         rejections -> {
@@ -310,15 +314,15 @@ final class KeyImport {
                 : content.nextDueMillis(),
             head -> {
               if (head != null) {
-                completeCreation();
+                completeCreation(head.getBaseVersion());
               } else {
                 restartImport();
               }
             });
   }
 
-  private void completeCreation() {
-    Runnable complete = () -> operation.complete(ImportStatus.CREATED);
+  private void completeCreation(long version) {
+    Runnable complete = () -> notifyStandbys(version, ImportStatus.CREATED);
     if (CreationMarkers.isEnabled(operation.session.client)) {
       operation.startWriting(ObjectNames.getCreationMarkerName(key));
       CreationMarkers.putMarker(operation.session.client, key, /* hedgeDelayNanos= */ 0, complete);
@@ -369,8 +373,9 @@ final class KeyImport {
 
   private void completeUnchanged(boolean hasContent) {
     Runnable complete =
-        () ->
-            operation.complete(hasContent ? ImportStatus.ALREADY_IMPORTED : ImportStatus.CONFLICT);
+        hasContent
+            ? () -> notifyStandbys(loadedVersion, ImportStatus.ALREADY_IMPORTED)
+            : () -> operation.complete(ImportStatus.CONFLICT);
     if (hasContent && CreationMarkers.isEnabled(operation.session.client)) {
       // An earlier import may have been interrupted between the head and the marker.
       operation.startWriting(ObjectNames.getCreationMarkerName(key));
@@ -378,5 +383,15 @@ final class KeyImport {
     } else {
       complete.run();
     }
+  }
+
+  private void notifyStandbys(long version, ImportStatus status) {
+    operation.reportProgress();
+    operation.session.importNotifier.notifyStandbys(
+        new CopyRequest(key, version),
+        () -> operation.complete(status),
+        reason ->
+            operation.fail(
+                new OrgledgerException(OrgledgerException.Reason.STOPPED, reason, null)));
   }
 }

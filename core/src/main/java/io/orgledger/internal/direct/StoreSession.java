@@ -7,6 +7,7 @@ import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.history.RetentionCache;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.standby.ImportNotifier;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.store.PacedStore;
@@ -33,6 +34,7 @@ final class StoreSession {
   final MarkerCoverage markerCoverage;
   final ChallengeIssuer challenges;
   final RetentionCache retention;
+  final ImportNotifier importNotifier;
 
   private final BooleanSupplier isStopped;
 
@@ -49,6 +51,7 @@ final class StoreSession {
         new StoreClient(store, scheduler, () -> !isStopped() && (!retired || operationCount > 0));
     challenges = new ChallengeIssuer(scheduler, client);
     retention = new RetentionCache(scheduler, client);
+    importNotifier = new ImportNotifier(scheduler, client);
     var pagedStates = new PagedStateStore(scheduler, client, client, new Metrics(), STATE_SETTINGS);
     pagedStates.setConfirmations((key, round) -> new ImportConfirmation(client, key, round));
     states = pagedStates;

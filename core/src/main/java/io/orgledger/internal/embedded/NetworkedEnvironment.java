@@ -8,6 +8,7 @@ import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.bucket.PromotionWatch;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.tcp.ClientAccess;
@@ -106,6 +107,8 @@ public final class NetworkedEnvironment implements Environment {
   @Override
   public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
     Bucket bucket = Bucket.open(loop, location, metrics);
+    var promotions = new PromotionWatch(loop, location);
+    promotions.checkStandbys(bucket);
     ApplicationCheck.registerCommands(bucket, application);
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
     PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord());
@@ -118,7 +121,7 @@ public final class NetworkedEnvironment implements Environment {
         (otherLoop, otherMetrics) ->
             new EngineAdapters(otherLoop, bucket.openStore(otherLoop, otherMetrics)),
         bucket.getClusterId(),
-        peerKeys::getClusterRecord,
+        promotions.startPolling(peerKeys::getClusterRecord),
         bucket.getRecord().getImportsMarked(),
         network,
         NetUtil.toSocketAddressString(advertised.host(), port),

@@ -28,6 +28,7 @@ import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.membership.MembershipLifecycle;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.time.TimeSource;
@@ -116,6 +117,11 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
       adapters =
           new AdapterOpener(() -> environment.openAdapters(loop, metrics, memory))
               .waitForAdapters(settings, closeRequest);
+      Standbys.checkRetention(
+          adapters.clusterRecord().get(), settings.engine().history().retentionMillis());
+      metrics.setGauge(
+          "standby_lag_millis",
+          () -> Standbys.getLagMillis(adapters.clusterRecord().get(), loop.getWallMillis()));
       var factory =
           new EngineFactory(
               adapters.scheduler(), adapters.store(), metrics, settings.maxClockSkew());
@@ -139,7 +145,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
               factories,
               memory,
               resultCallbacks);
-      engine.setFirstRound(() -> adapters.clusterRecord().get().getFirstRound());
+      engine.setFirstRound(() -> Standbys.getFirstRound(adapters.clusterRecord().get()));
 
       metrics.setGauge("engines", () -> engineCount);
       featureLevels =
@@ -441,6 +447,11 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   }
 
   private void pollReadiness() {
+    String refusal = Standbys.findWriteRefusal(adapters.clusterRecord().get());
+    if (refusal != null) {
+      fail(refusal, null);
+      return;
+    }
     engineUnreadyReason = engine.findUnreadyReason();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
   }

@@ -19,6 +19,7 @@ import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -78,6 +79,7 @@ public final class LogEngine {
   private final Poller poller;
   private final Metrics metrics;
   private final MemoryBudget memory;
+  private final Supplier<ClusterRecord> clusterRecord;
   private @Nullable OpenLog current;
   private Reachability reachability = Reachability.getDefaultInstance();
   private View previousView = View.EMPTY;
@@ -144,6 +146,7 @@ public final class LogEngine {
     this.settings = settings;
     this.metrics = metrics;
     this.memory = memory;
+    clusterRecord = runner::getClusterRecord;
     this.runner = runner;
     metrics.setMemoryBudget(memory);
     poller = new Poller(scheduler, () -> stopped);
@@ -228,6 +231,7 @@ public final class LogEngine {
             metrics,
             new WriterListener());
     writer.setReachability(reachability);
+    writer.getChanges().setClusterRecord(clusterRecord);
     KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
     TransferCoordinator mover = moverFactory.apply(writer, keys);
     current = new OpenLog(writer, keys, mover);

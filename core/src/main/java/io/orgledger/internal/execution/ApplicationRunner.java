@@ -11,6 +11,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.quarantine.QuarantineTable;
@@ -30,6 +31,7 @@ public final class ApplicationRunner implements OperationRunner {
   private final OutboxDispatcher dispatcher;
   private final InvocationInterceptor interceptor;
   private final TimeSource timeSource;
+  private final ClusterStatus cluster;
 
   /**
    * Creates a runner. {@link Scheduler#execute} must be callable from the threads on which outbox
@@ -48,6 +50,7 @@ public final class ApplicationRunner implements OperationRunner {
       ExecutionSettings settings) {
     this.interceptor = interceptor;
     this.timeSource = timeSource;
+    cluster = settings.cluster();
     var commands =
         new OperationTable<StateTransaction>(
             scheduler, interceptor, metrics, settings.slowCommandNanos());
@@ -118,6 +121,11 @@ public final class ApplicationRunner implements OperationRunner {
   @Override
   public QuarantineTable getQuarantine() {
     return interceptor.quarantine();
+  }
+
+  @Override
+  public ClusterRecord getClusterRecord() {
+    return cluster.clusterRecord().get();
   }
 
   @Override

@@ -23,6 +23,13 @@ public final class Delays {
     return startMillis != 0 && startMillis - nowMillis > CLOCK_TOLERANCE_MILLIS;
   }
 
+  /** Returns the latest start of a delay of a timer or outbox entry, or 0. May miss a page. */
+  static long findLatestStartMillis(EntryOverlay overlay) {
+    TimeIndex.Position timer = DueTable.TIMERS.findLatestDelayStart(overlay);
+    TimeIndex.Position entry = DueTable.OUTBOX.findLatestDelayStart(overlay);
+    return Math.max(timer == null ? 0 : timer.millis(), entry == null ? 0 : entry.millis());
+  }
+
   /** Returns {@code timer} with a delay that starts again at {@code nowMillis}. */
   static StoredTimer restartDelay(StoredTimer timer, long nowMillis) {
     long stepMillis = timer.getDelayStartMillis() - nowMillis;

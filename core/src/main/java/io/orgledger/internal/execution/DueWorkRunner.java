@@ -24,6 +24,7 @@ final class DueWorkRunner {
   private final TimerRunner timers;
   private final OutboxTransitions outboxes;
   private final OutboxDispatcher dispatcher;
+  private final StandbyBarrier standbyBarrier;
 
   DueWorkRunner(
       Scheduler scheduler,
@@ -40,6 +41,7 @@ final class DueWorkRunner {
     this.timers = timers;
     this.outboxes = outboxes;
     this.dispatcher = dispatcher;
+    standbyBarrier = new StandbyBarrier(cluster, outboxes);
   }
 
   Outcome fireEarliest(String key, long round, KeyState state, PagePins pins, Submitter submitter) {
@@ -70,7 +72,8 @@ final class DueWorkRunner {
       }
       StoredOutboxEntry entry =
           front.selectEntry(DueTable.OUTBOX.getIndexed(overlay, front.getQueue(), due));
-      if (dispatcher.isBlockedByBarrier(entry)) {
+      if (dispatcher.isBlockedByBarrier(entry)
+          || standbyBarrier.isBlocking(key, round, state, entry)) {
         releaseCheckMillis = nowMillis + DeliveryBarrier.RECHECK_MILLIS;
         continue;
       }

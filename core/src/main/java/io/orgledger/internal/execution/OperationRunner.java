@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
@@ -32,6 +33,11 @@ public interface OperationRunner {
   Deliveries getDeliveries();
 
   QuarantineTable getQuarantine();
+
+  /** Returns the {@code cluster} object as it was last read. */
+  default ClusterRecord getClusterRecord() {
+    return ClusterRecord.getDefaultInstance();
+  }
 
   /** The outbox attempts of this replica, which outlast the handoff of their keys. */
   interface Deliveries {

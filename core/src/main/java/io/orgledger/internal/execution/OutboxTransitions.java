@@ -131,6 +131,9 @@ final class OutboxTransitions {
     }
     RetryPolicy policy = binding.outbox().retryPolicy();
     long maxAgeMillis = policy.maxAge().toMillis();
+    if (entry.getFirstAttemptMillis() == 0 && transaction.mayLackAttempts(stored)) {
+      entry.setFirstAttemptMillis(stored.getEnqueueMillis());
+    }
     if (entry.getFirstAttemptMillis() == 0) {
       entry.setFirstAttemptMillis(nowMillis);
     } else if (Delays.getAgeMillis(entry, nowMillis) >= maxAgeMillis) {

@@ -21,6 +21,7 @@ import io.orgledger.internal.format1.Format1Timers;
 import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.CapturedChange;
@@ -76,6 +77,14 @@ class StateTransaction extends StateReader implements Transaction {
     long keyMillis = mark == null || mark.isEmpty() ? 0 : Codec.LONG.decode(mark.toByteArray());
     long millis = Math.max(keyMillis, cluster.clusterRecord().get().getLossyRestoreMillis());
     return millis == 0 ? null : Instant.ofEpochMilli(millis);
+  }
+
+  /** Returns whether a lost primary may have attempted {@code entry} after the standby's cut. */
+  final boolean mayLackAttempts(StoredOutboxEntry entry) {
+    StandbyOrigin origin = cluster.clusterRecord().get().getOrigin();
+    return origin.getIsLossy()
+        && entry.getAttemptCount() == 0
+        && entry.getEnqueueMillis() <= origin.getPromotionMillis();
   }
 
   @Override
@@ -438,9 +447,7 @@ class StateTransaction extends StateReader implements Transaction {
     if (isPaused()) {
       return 0;
     }
-    Position timer = DueTable.TIMERS.findLatestDelayStart(overlay);
-    Position entry = DueTable.OUTBOX.findLatestDelayStart(overlay);
-    return Math.max(timer == null ? 0 : timer.millis(), entry == null ? 0 : entry.millis());
+    return Delays.findLatestStartMillis(overlay);
   }
 
   /**

@@ -142,7 +142,7 @@ public final class BucketChecker {
         prefix,
         names ->
             run.runAll(
-                names,
+                names.stream().filter(name -> !name.equals(ObjectNames.JOIN_FENCE)).toList(),
                 parallelism,
                 (name, next) -> checkFrame(name, format, parser, next),
                 onDone));

@@ -302,7 +302,7 @@ final class LogChecker {
             try {
               logIdsWithKeys.remove(MemberCodec.parseObjectName(name).logId());
             } catch (CorruptObjectException e) {
-              if (run.isFirstPartition()) {
+              if (run.isFirstPartition() && !name.equals(ObjectNames.JOIN_FENCE)) {
                 run.reportCorruption(name, e);
               }
             }

@@ -150,6 +150,11 @@ public final class EndedRound {
     return head.getKey();
   }
 
+  /** Returns whether a standby has put the head, so that the primary may have had higher rounds. */
+  public boolean isReplicated() {
+    return head.getIsReplicated();
+  }
+
   public Cause getCause() {
     return cause;
   }

@@ -45,12 +45,8 @@ public final class HeadStore {
         previous.getRound(),
         ended.getLastVersion(),
         finalState.getVersion());
-    PastRounds pastRounds = PastRounds.fromHead(previous);
-    if (!previous.getIdsHaveRounds()) {
-      pastRounds = pastRounds.withRound(previous.getRound(), finalState.getVersion());
-    }
     Head head =
-        pastRounds
+        PastRounds.afterRound(previous, finalState.getVersion())
             .addToHead(Head.newBuilder())
             .setKey(previous.getKey())
             .setRound(Math.max(minRound, previous.getRound() + 1))
@@ -240,13 +236,45 @@ public final class HeadStore {
             .setSnapshot(snapshot);
 
     if (store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
-      head.setIdle(
-          IdleMark.newBuilder()
-              .setWakeMillis(wakeMillis)
-              .setEntryRound(head.getRound() - 1)
-              .setDelayStartMillis(snapshot.getBuffer().getDelayStartMillis()));
+      head.setIdle(createUnindexedMark(head, wakeMillis));
     }
     putHead(head.build(), ended.getEtag(), 0, callback);
+  }
+
+  /**
+   * Replaces a standby's head {@code previous}, or creates it, with the key, round, nonce, marker
+   * flag and snapshot of {@code next}. The key is idle, like an imported one.
+   *
+   * @param source the head that the snapshot descends from, in either cluster
+   */
+  public void replicateKey(
+      @Nullable StoredHead previous,
+      Head source,
+      Head.Builder next,
+      long wakeMillis,
+      Consumer<@Nullable StoredHead> callback) {
+    checkInvariant(
+        previous == null
+            || (previous.head().getIsReplicated()
+                && previous.getBaseVersion() <= next.getSnapshot().getBuffer().getLastVersion()),
+        "rule 54: key=%s has had a holder, or has a later version",
+        next.getKey());
+    PastRounds.afterRound(source, next.getSnapshot().getBuffer().getLastVersion())
+        .addToHead(next)
+        .setIsReplicated(true)
+        .setIdsHaveRounds(true)
+        .setPutCount(previous == null ? 1 : previous.head().getPutCount() + 1)
+        .setIdle(createUnindexedMark(next, wakeMillis));
+    putHead(next.build(), previous == null ? null : previous.etag(), 0, callback);
+  }
+
+  /** Returns the mark of a key whose due marker stands for its entry in the due index. */
+  private static IdleMark createUnindexedMark(Head.Builder head, long wakeMillis) {
+    return IdleMark.newBuilder()
+        .setWakeMillis(wakeMillis)
+        .setEntryRound(head.getRound() - 1)
+        .setDelayStartMillis(head.getSnapshot().getBuffer().getDelayStartMillis())
+        .build();
   }
 
   private PendingSwap putHead(

@@ -22,6 +22,12 @@ record PastRounds(long[] pairs) {
     return pairs.length == 0 ? NONE : new PastRounds(pairs);
   }
 
+  /** Returns the rounds once that of {@code head} has ended at {@code lastVersion}. */
+  static PastRounds afterRound(Head head, long lastVersion) {
+    PastRounds earlier = fromHead(head);
+    return head.getIdsHaveRounds() ? earlier : earlier.withRound(head.getRound(), lastVersion);
+  }
+
   /** Returns the rounds after {@code round} has ended at {@code lastVersion}. */
   PastRounds withRound(long round, long lastVersion) {
     if (lastVersion <= (pairs.length == 0 ? 0 : pairs[1])) {

@@ -5,6 +5,7 @@ import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.proto.Delta;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateStore;
 import io.orgledger.internal.state.StateStore.ReplayCallback;
@@ -38,6 +39,7 @@ public final class StoredKeyLoader {
    *     the head names none
    * @param endedRound null unless the head or that log shows that the round has ended
    * @param isLastChangeInHead whether the head has the last write's change record (rule 49)
+   * @param head the head that the state was read from, without its snapshot
    */
   public record Loaded(
       KeyState state,
@@ -45,7 +47,8 @@ public final class StoredKeyLoader {
       long logId,
       @Nullable StoredRoot root,
       @Nullable EndedRound endedRound,
-      boolean isLastChangeInHead)
+      boolean isLastChangeInHead,
+      Head head)
       implements Result {}
 
   /** The key has neither a head nor a creation marker. */
@@ -198,7 +201,13 @@ public final class StoredKeyLoader {
         && image.isOpen()) {
       StoredRoot root = new StoredRoot(image.getRoot(), image.getEtag());
       return new Loaded(
-          loaded.state(), loaded.round(), loaded.logId(), root, null, loaded.isLastChangeInHead());
+          loaded.state(),
+          loaded.round(),
+          loaded.logId(),
+          root,
+          null,
+          loaded.isLastChangeInHead(),
+          loaded.head());
     }
     return result;
   }
@@ -302,6 +311,7 @@ public final class StoredKeyLoader {
             : new StoredRoot(records.image().getRoot(), records.image().getEtag()),
         records == null ? EndedRound.findInHead(stored) : EndedRound.findInLog(stored, records),
         !stored.head().getChanges().isEmpty()
-            && state.getVersion() == StoredHead.getBaseVersion(stored.head()));
+            && state.getVersion() == StoredHead.getBaseVersion(stored.head()),
+        stored.head().toBuilder().clearSnapshot().clearChanges().build());
   }
 }

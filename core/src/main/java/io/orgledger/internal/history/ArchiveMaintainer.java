@@ -10,6 +10,7 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import java.util.Comparator;
 import java.util.List;
@@ -186,6 +187,7 @@ public final class ArchiveMaintainer {
             partition.runPass(
                 listing,
                 expiryMillis.getAsLong(),
+                Standbys.getErasedTime(changes.getClusterRecord()),
                 hasChanged -> {
                   reservation.release();
                   callback.accept(hasChanged);

@@ -13,16 +13,19 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.Compression;
+import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,7 @@ public final class ChangeLog {
   private final Metrics.Counter recordCount;
   private ChangeChunk openChunk = new ChangeChunk(0);
   private boolean isPollingHeads;
+  private Supplier<ClusterRecord> cluster = ClusterRecord::getDefaultInstance;
 
   /** A time that no write without a causal time follows; 0 before this log gives such times. */
   private long activationTime;
@@ -107,6 +111,7 @@ public final class ChangeLog {
             uploader,
             clock,
             () -> Math.min(openChunk.minTime, pendingHeads.getMinTime()),
+            this::listAcknowledgedStandbys,
             memory,
             metrics);
     largeRecords = new LargeRecordWriter(scheduler, uploader, memory);
@@ -146,6 +151,26 @@ public final class ChangeLog {
       activationTime = clock.takeTime(0);
     }
     return activationTime != 0;
+  }
+
+  /** Sets the source of the {@code cluster} object, which names the standbys. */
+  public void setClusterRecord(Supplier<ClusterRecord> cluster) {
+    this.cluster = cluster;
+  }
+
+  ClusterRecord getClusterRecord() {
+    return cluster.get();
+  }
+
+  /** Returns whether no head may save a write, which a standby would not get (safety rule 53). */
+  public boolean hasStandby() {
+    return cluster.get().getStandbysCount() > 0;
+  }
+
+  private List<Long> listAcknowledgedStandbys() {
+    return recordsWrites() && pendingHeads.getMinTime() == Long.MAX_VALUE
+        ? Standbys.listIds(cluster.get())
+        : List.of();
   }
 
   public HistorySettings getSettings() {
@@ -245,7 +270,7 @@ public final class ChangeLog {
     for (HeadWrite write : writes) {
       CapturedChange change = write.change();
       if (change != null) {
-        if (change.isErasure()) {
+        if (change.isErasure() || hasStandby()) {
           return false;
         }
         contentBytes += change.computeContentBytes();

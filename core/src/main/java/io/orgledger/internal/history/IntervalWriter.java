@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The change records that one open log has committed and not archived. Every root has them until an
@@ -38,6 +39,7 @@ final class IntervalWriter {
   private final Uploader uploader;
   private final CausalClock clock;
   private final LongSupplier minUnloggedTime;
+  private final Supplier<List<Long>> standbyIds;
   private final PooledReservation memory;
   private final Metrics.Counter objectCount;
   private final List<ChangeChunk> chunks = new ArrayList<>();
@@ -60,6 +62,7 @@ final class IntervalWriter {
       Uploader uploader,
       CausalClock clock,
       LongSupplier minUnloggedTime,
+      Supplier<List<Long>> standbyIds,
       PooledReservation memory,
       Metrics metrics) {
     this.logId = logId;
@@ -69,6 +72,7 @@ final class IntervalWriter {
     this.uploader = uploader;
     this.clock = clock;
     this.minUnloggedTime = minUnloggedTime;
+    this.standbyIds = standbyIds;
     this.memory = memory;
     objectCount = metrics.getCounter("history_interval_objects_total");
   }
@@ -171,6 +175,7 @@ final class IntervalWriter {
             .setEndTime(endTime)
             .setClosedTime(closedTime)
             .setRetentionMillis(settings.retentionMillis())
+            .addAllStandbyIds(standbyIds.get())
             .build();
     IntervalBuilder.buildObject(scheduler, inputs, settings.blockBytes(), header, this::putObject);
   }

@@ -103,13 +103,18 @@ final class ManifestUpdate {
         HistoryNames.getGenerationPrefix(next.getSequence())
             + HexFormat.of().toHexDigits(task.scheduler.getRandom().nextLong());
     next.addAddedNames(name);
+    uploadNamedObject(base.getObjectName(name), body, () -> onStored.accept(name));
+  }
+
+  /** Uploads an object for which every attempt has the same {@code name} and {@code body}. */
+  void uploadNamedObject(String name, ByteString body, Runnable onStored) {
     uploader.uploadObject(
-        base.getObjectName(name),
+        name,
         body,
         () -> false,
         isStored -> {
           if (isStored) {
-            onStored.accept(name);
+            onStored.run();
           } else {
             abandonUploads();
           }

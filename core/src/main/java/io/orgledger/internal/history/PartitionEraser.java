@@ -29,18 +29,25 @@ final class PartitionEraser {
   /** The latest time of an erasure of a key with each hash. */
   private final NavigableMap<Long, Long> timesByKeyHash = new TreeMap<>();
 
-  private PartitionEraser(ManifestUpdate update, HistorySettings settings) {
+  private PartitionEraser(ManifestUpdate update, HistorySettings settings, long maxTime) {
     this.update = update;
     this.settings = settings;
     task = update.task;
+    update.next.clearPendingErasures();
     for (ChangeRecord erasure : update.base.manifest().getPendingErasuresList()) {
+      if (erasure.getTime() > maxTime) {
+        update.next.addPendingErasures(erasure);
+        continue;
+      }
       erasuresByKey.put(erasure.getKeyBytes(), erasure);
       timesByKeyHash.merge(Text.computeHash(erasure.getKey()), erasure.getTime(), Math::max);
     }
   }
 
-  static void applyErasures(ManifestUpdate update, HistorySettings settings, Runnable onApplied) {
-    var eraser = new PartitionEraser(update, settings);
+  /** Applies the erasures up to {@code maxTime}. */
+  static void applyErasures(
+      ManifestUpdate update, HistorySettings settings, long maxTime, Runnable onApplied) {
+    var eraser = new PartitionEraser(update, settings, maxTime);
     eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied));
   }
 
@@ -55,11 +62,7 @@ final class PartitionEraser {
         settings.stepBytes() / settings.fileBytes(),
         (index, onDone) -> rewriteRun(runs.get(index), index == manifest.getRunsCount(), onDone),
         rewritten -> {
-          update
-              .next
-              .clearPendingErasures()
-              .clearRuns()
-              .addAllRuns(rewritten.subList(0, manifest.getRunsCount()));
+          update.next.clearRuns().addAllRuns(rewritten.subList(0, manifest.getRunsCount()));
           if (manifest.hasMerge()) {
             update.next.getMergeBuilder().setOutput(rewritten.get(manifest.getRunsCount()));
           }

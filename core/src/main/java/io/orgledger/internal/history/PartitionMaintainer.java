@@ -125,10 +125,20 @@ final class PartitionMaintainer {
    * Runs the updates that are due, and reports whether the manifest has changed.
    *
    * @param expiryMillis the epoch time from which the retention counts back, or 0 if unknown
+   * @param maxErasureTime later erasures wait, since a standby lacks them (safety rule 55)
    */
-  void runPass(IntervalListing listing, long expiryMillis, Consumer<Boolean> callback) {
+  void runPass(
+      IntervalListing listing, long expiryMillis, long maxErasureTime, Consumer<Boolean> callback) {
     startDelay();
-    new Pass(listing, expiryMillis, callback).readManifest();
+    new Pass(listing, expiryMillis, maxErasureTime, callback).readManifest();
+  }
+
+  /** Returns whether the last pass has left no record from before an erasure up to {@code time}. */
+  boolean hasCompletedErasures(long time) {
+    HistoryManifest manifest = stored.manifest();
+    return manifest.getEndTime() >= time
+        && manifest.getSequence() == sweptSequence
+        && manifest.getPendingErasuresList().stream().allMatch(erasure -> erasure.getTime() > time);
   }
 
   void listProblems(Consumer<Problem> sink) {
@@ -146,12 +156,18 @@ final class PartitionMaintainer {
   private final class Pass {
     private final IntervalListing listing;
     private final long expiryMillis;
+    private final long maxErasureTime;
     private final long retentionMillis;
     private final Consumer<Boolean> callback;
     private boolean hasChanged;
 
-    Pass(IntervalListing listing, long expiryMillis, Consumer<Boolean> callback) {
+    Pass(
+        IntervalListing listing,
+        long expiryMillis,
+        long maxErasureTime,
+        Consumer<Boolean> callback) {
       this.listing = listing;
+      this.maxErasureTime = maxErasureTime;
       this.expiryMillis = expiryMillis;
       this.callback = callback;
       retentionMillis =
@@ -204,12 +220,14 @@ final class PartitionMaintainer {
     }
 
     private void applyErasures() {
-      if (stored.manifest().getPendingErasuresCount() == 0) {
+      if (stored.manifest().getPendingErasuresList().stream()
+          .allMatch(erasure -> erasure.getTime() > maxErasureTime)) {
         dropExpiredRuns();
       } else {
         runUpdate(
             Step.ERASE,
-            (update, commit) -> PartitionEraser.applyErasures(update, settings, commit),
+            (update, commit) ->
+                PartitionEraser.applyErasures(update, settings, maxErasureTime, commit),
             this::dropExpiredRuns);
       }
     }

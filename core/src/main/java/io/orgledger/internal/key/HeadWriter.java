@@ -82,7 +82,8 @@ public final class HeadWriter {
      */
     public @Nullable PagePins runWrites(List<Call> calls) {
       // Only the custodian's offers bring a record from a head to a log (safety rule 49).
-      if (changes.recordsWrites() && !(next.hasCustodian() && changes.admitsWrite(0))) {
+      if (changes.recordsWrites()
+          && (!next.hasCustodian() || !changes.admitsWrite(0) || changes.hasStandby())) {
         return null;
       }
       long firstNanos = scheduler.getNanos();

@@ -125,6 +125,12 @@ public final class LogTrim {
         && root.getRunsList().stream().allMatch(run -> getGeneration(run.getRunId()) > 0);
   }
 
+  /** Returns whether {@code root} is sealed, and no trim shows that it is archived (rule 50). */
+  public static boolean needsArchival(Root root) {
+    return root.getState() == LogState.LOG_STATE_SEALED
+        && (root.getRunsCount() == 0 || !isTrimmed(root));
+  }
+
   private static long getLatestGeneration(List<RunReference> runs) {
     return runs.stream().mapToLong(run -> getGeneration(run.getRunId())).max().orElse(0);
   }

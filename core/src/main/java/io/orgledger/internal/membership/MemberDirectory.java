@@ -184,6 +184,11 @@ final class MemberDirectory {
     storeClient.listAll(
         ObjectNames.MEMBER_PREFIX,
         names -> {
+          if (names.contains(ObjectNames.JOIN_FENCE)) {
+            // Safety rule 56. A join ends here, before its log opens.
+            onFatalError.accept("a promoted standby has replaced this cluster");
+            return;
+          }
           List<String> retiredNames = new ArrayList<>();
           for (String name : names) {
             try {

@@ -45,6 +45,11 @@ public record Node(int height, SortedItems items) implements Page {
         : PageAddress.ofNode(key, item.getReference(), height - 1);
   }
 
+  /** Returns whether the page that {@code item} references has references itself. */
+  boolean hasGrandchildren(Item item) {
+    return height > 1 || (!isLeaf() && item.getReference().getValuePageCount() > 0);
+  }
+
   /** Returns the totals that a reference to a node with {@code items} carries. */
   public static PageReference.Builder sumItems(List<Item> items) {
     long stateBytes = 0;

@@ -85,9 +85,10 @@ public final class PageAuditor {
   private void visitChildren(Node node) {
     for (Item item : node.items().toList()) {
       if (item.kind() == Item.Kind.REFERENCE) {
-        boolean hasReferences =
-            node.height() > 1 || (!node.isLeaf() && item.getReference().getValuePageCount() > 0);
-        addVisit(node.getAddress(key, item), hasReferences, page -> matchesItem(page, item));
+        addVisit(
+            node.getAddress(key, item),
+            node.hasGrandchildren(item),
+            page -> matchesItem(page, item));
       }
     }
   }

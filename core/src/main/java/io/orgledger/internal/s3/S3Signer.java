@@ -71,7 +71,7 @@ public final class S3Signer {
     scheduleRefresh();
   }
 
-  String getRegion() {
+  public String getRegion() {
     return region;
   }
 

@@ -164,6 +164,9 @@ public interface KeyState {
   /** Returns whether a merge of ids is running, or waits for a checkpoint to publish it. */
   boolean hasMerges();
 
+  /** Runs {@code task} once no merge of ids is running. One task may wait at a time. */
+  void runAfterMerges(Runnable task);
+
   WarmHint getWarmHint();
 
   /**

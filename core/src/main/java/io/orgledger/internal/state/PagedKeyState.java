@@ -469,6 +469,11 @@ final class PagedKeyState implements KeyState {
   }
 
   @Override
+  public void runAfterMerges(Runnable task) {
+    lifecycle.getCompactor().runWhenIdle(task);
+  }
+
+  @Override
   public WarmHint getWarmHint() {
     return WarmHints.createHint(
         key, layout.idRuns(), pages.readTime(), entryReader.getLastLeaf(), pages.getCache());

@@ -37,6 +37,7 @@ public enum ObjectFormat {
   CHANGE_INDEX('X'),
   CHANGE_CATALOG('A'),
   HISTORY_MANIFEST('F'),
+  STANDBY_PROGRESS('Y'),
   QUARANTINE('Q');
 
   /** The version of frames that have no level. Its messages are supersets of those of format 1. */

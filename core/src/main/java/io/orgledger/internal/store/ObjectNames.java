@@ -39,6 +39,9 @@ public final class ObjectNames {
   public static final String HISTORY_PREFIX = "history/";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
+  /** Empty, in a cluster that has a successor. Every join lists it with the members. */
+  public static final String JOIN_FENCE = MEMBER_PREFIX + "fence";
+
   /** The consecutive slots of a stream that one reservation names. */
   public static final int RESERVED_SLOT_COUNT = 64;
 

@@ -19,6 +19,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -281,7 +282,7 @@ public final class PeerKeys {
 
   private void schedulePoll() {
     loop.schedule(
-        POLL_INTERVAL_NANOS,
+        cluster.getStandbysCount() > 0 ? Standbys.POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS,
         () -> {
           runOnNetworkThread(this::requestRefresh);
           schedulePoll();

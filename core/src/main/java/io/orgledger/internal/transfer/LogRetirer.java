@@ -14,7 +14,6 @@ import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.LogState;
-import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
@@ -58,12 +57,10 @@ final class LogRetirer {
 
   /** Archives the change records of {@code ended}, unless a trim or retirement has (rule 50). */
   void archiveChanges(LogImage ended, Runnable onArchived) {
-    Root root = ended.getRoot();
-    if (root.getState() != LogState.LOG_STATE_SEALED
-        || (root.getRunsCount() > 0 && LogTrim.isTrimmed(root))) {
-      onArchived.run();
+    if (LogTrim.needsArchival(ended.getRoot())) {
+      archiver.archiveLog(ended.getRoot(), ended.getEtag(), ended::hasSavedWrite, onArchived);
     } else {
-      archiver.archiveLog(root, ended.getEtag(), ended::hasSavedWrite, onArchived);
+      onArchived.run();
     }
   }
 

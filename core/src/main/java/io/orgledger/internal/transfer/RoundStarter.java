@@ -224,7 +224,8 @@ final class RoundStarter {
 
   /** Prepares the round that this log holds after {@code ended}. */
   NextRound prepareRound(EndedRound ended, KeyState finalState) {
-    long minRound = ended.getCause() == Cause.CREATED ? firstRound.getAsLong() : 0;
+    long minRound =
+        ended.getCause() == Cause.CREATED || ended.isReplicated() ? firstRound.getAsLong() : 0;
     return heads.prepareRound(ended, finalState, log.getLogId(), minRound);
   }
 

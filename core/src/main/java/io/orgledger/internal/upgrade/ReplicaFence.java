@@ -1,12 +1,9 @@
 package io.orgledger.internal.upgrade;
 
-import io.orgledger.internal.log.RootRegister;
-import io.orgledger.internal.log.RootRegister.StoredRoot;
+import io.orgledger.internal.log.ExternalSealer;
 import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.placement.Member;
-import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.MemberRecord;
-import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
@@ -15,12 +12,8 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.Release;
 import io.orgledger.internal.store.StoreClient;
-import io.orgledger.internal.stream.SlotScan;
-import io.orgledger.internal.stream.SlotStore;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,34 +101,7 @@ final class ReplicaFence {
   }
 
   private void sealLog(long logId, Runnable next) {
-    store.get(
-        GetRequest.of(ObjectNames.getRootName(logId)),
-        result -> {
-          StoredRoot stored;
-          try {
-            stored =
-                result instanceof Found found
-                    ? new StoredRoot(ObjectFormat.decodeRoot(logId, found.body()), found.etag())
-                    : StoredRoot.ofAbsent(logId);
-          } catch (CorruptObjectException e) {
-            skipObject(String.valueOf(e.getMessage()), next);
-            return;
-          }
-          Consumer<List<StreamBatch>> putSeal =
-              batches ->
-                  new RootRegister(store)
-                      .sealRoot(stored, batches, SEALER_NAME, 0, swap -> sealLog(logId, next));
-          if (stored.root().getState() != LogState.LOG_STATE_OPEN) {
-            next.run();
-          } else if (stored.root().hasAttachment()) {
-            new SlotStore(store)
-                .fenceSlots(
-                    stored.root(),
-                    new SlotScan.Callback(putSeal, damage -> skipObject(damage, next)));
-          } else {
-            putSeal.accept(List.of());
-          }
-        });
+    new ExternalSealer(store, SEALER_NAME).sealLog(logId, next, damage -> skipObject(damage, next));
   }
 
   /** Its replica cannot use a damaged object either, and the other keys must not wait. */

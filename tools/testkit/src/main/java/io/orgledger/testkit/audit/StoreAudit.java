@@ -57,8 +57,11 @@ public final class StoreAudit {
   private final Set<String> lateNames = new HashSet<>();
 
   private static final class AuditedKey {
-    /** Element {@code r - 1} is the version that round {@code r} started from. */
+    /** Element {@code i} is the version that round {@code firstRound + i} started from. */
     final List<Long> roundBaseVersions = new ArrayList<>();
+
+    /** Above 1 only for an imported key. */
+    long firstRound = 1;
 
     Head head = Head.getDefaultInstance();
 
@@ -150,7 +153,12 @@ public final class StoreAudit {
     while (round > 1 && baseVersions.get(round - 1) >= version) {
       round--;
     }
-    return round;
+    return getKey(key).firstRound - 1 + round;
+  }
+
+  /** Returns the version at which the ended {@code round} has ended. */
+  private static long getLastVersion(AuditedKey audited, long round) {
+    return audited.roundBaseVersions.get((int) (round + 1 - audited.firstRound));
   }
 
   /** Audits an accepted put, which the map of objects already has. */
@@ -372,6 +380,7 @@ public final class StoreAudit {
     if (previous.getRound() == 0 && head.getLogId() == 0) {
       // An import saves its writes with the first head.
       audited.savedVersion = getBaseVersion(head);
+      audited.firstRound = head.getRound();
     }
     if (head.getRound() == previous.getRound()) {
       check(
@@ -409,7 +418,7 @@ public final class StoreAudit {
   private void auditTakeover(AuditedKey audited, Head head) {
     Head previous = audited.head;
     check(
-        head.getRound() == audited.roundBaseVersions.size() + 1,
+        head.getRound() == audited.firstRound + audited.roundBaseVersions.size(),
         "promise 2: key=%s: round %d replaces round %d",
         head.getKey(),
         head.getRound(),
@@ -482,7 +491,7 @@ public final class StoreAudit {
         AuditedKey audited = getKey(range.key());
         long landedVersion =
             range.round() < audited.head.getRound()
-                ? audited.roundBaseVersions.get((int) range.round())
+                ? getLastVersion(audited, range.round())
                 : audited.savedVersion;
         check(
             range.lastVersion() <= landedVersion,
@@ -604,7 +613,7 @@ public final class StoreAudit {
       audited.highestAcquiredRound = Math.max(audited.highestAcquiredRound, range.round());
       if (range.round() < headRound) {
         check(
-            range.lastVersion() <= audited.roundBaseVersions.get((int) range.round()),
+            range.lastVersion() <= getLastVersion(audited, range.round()),
             "promise 2: %s lands after round %d",
             range,
             headRound);

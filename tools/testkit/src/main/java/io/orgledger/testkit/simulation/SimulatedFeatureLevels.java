@@ -1,6 +1,9 @@
 package io.orgledger.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectFormat;
@@ -40,6 +43,17 @@ public final class SimulatedFeatureLevels {
    */
   public boolean isKnownToAll(FeatureLevel minLevel) {
     return lowestLevel.isAtLeast(minLevel);
+  }
+
+  /** Returns the {@code cluster} object, which {@link #setLevel} must have stored. */
+  public ClusterRecord getClusterRecord() {
+    Found stored = requireNonNull(world.getStore().getObjects().get(ObjectNames.CLUSTER));
+    try {
+      return ObjectFormat.CLUSTER.decode(
+          ObjectNames.CLUSTER, stored.body(), ClusterRecord.parser());
+    } catch (CorruptObjectException e) {
+      throw new AssertionError(e);
+    }
   }
 
   /** Sets the level of the cluster and of all processes. */

@@ -268,7 +268,7 @@ public final class SimulatedStore {
     return latency.getTransferNanos(sizeBytes);
   }
 
-  ObjectStore createClient(SimulatedProcess process) {
+  public ObjectStore createClient(SimulatedProcess process) {
     return new Client(process);
   }
 

@@ -94,6 +94,11 @@ public final class SimulatedWorld {
     return store;
   }
 
+  /** Returns a further bucket, which no replica uses. */
+  public SimulatedStore createStore() {
+    return new SimulatedStore(this, random.split());
+  }
+
   public SimulatedZones getZones() {
     return zones;
   }

@@ -67,6 +67,11 @@ public final class StoreInspector {
 
   /** Returns the product's store reader, running in a simulated process. */
   public static StoreReader createReader(Scheduler process, ObjectStore store) {
+    return new DirectStoreReader(createWorkers(process, store));
+  }
+
+  /** Returns the workers of a store reader or writer, running in a simulated process. */
+  public static StoreWorkers createWorkers(Scheduler process, ObjectStore store) {
     var worker =
         new StoreWorker(
             process,
@@ -75,7 +80,7 @@ public final class StoreInspector {
             StoreAccessSettings.DEFAULT,
             new MemoryBudget(MemoryBudget.getLimitForHeap(512 << 20))
                 .getAccount("store_access", MemoryBudget.Priority.REQUEST));
-    return new DirectStoreReader(new StoreWorkers(List.of(worker), () -> {}));
+    return new StoreWorkers(List.of(worker), () -> {});
   }
 
   <I, R> QueryResult<R> runQuery(String key, Query<I, R> query, I input) {

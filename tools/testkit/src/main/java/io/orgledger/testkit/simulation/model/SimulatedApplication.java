@@ -148,7 +148,7 @@ public final class SimulatedApplication {
     }
   }
 
-  private static Observation observeState(StateView view, Empty input) {
+  static Observation observeState(StateView view, Empty input) {
     return new Observation(view.getVersion(), view.getLong(DIGEST), computeChecksum(view));
   }
 

@@ -1,0 +1,88 @@
+package io.orgledger.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.orgledger.internal.bucket.StandbyPromotion;
+import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.standby.Promotion;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code orgledger promote}. */
+@Command(
+    name = "promote",
+    description = {
+      "Make the standby in --store the primary, and then start replicas there.",
+      "A reachable primary is fenced, and nothing is lost. Otherwise the writes after the printed cut are lost.",
+      "Repeat the command to finish an interrupted promotion, or to fence a primary that has returned."
+    },
+    footer = {"", "Example:", "  orgledger promote --store s3://billing-west/prod"})
+final class PromoteCommand implements Callable<Integer> {
+  @Mixin StoreOptions store;
+  @Mixin ShareOption share;
+
+  @Option(
+      names = "--primary-timeout",
+      defaultValue = "10s",
+      converter = Flags.SecondsConverter.class,
+      paramLabel = "DURATION",
+      description =
+          "The time without a response after which the primary counts as lost. Default: 10s.")
+  Duration primaryTimeout;
+
+  @Option(
+      names = "--primary-lost",
+      description = "Send no request to the primary, as when it fails only some requests.")
+  boolean isPrimaryLost;
+
+  @Option(
+      names = "--require-primary",
+      description = "Fail if the primary is unreachable, as for a planned move.")
+  boolean requiresPrimary;
+
+  @Option(
+      names = "--allow-incomplete",
+      description =
+          "Promote although organizations lack writes before the cut, as after an import just before the loss.")
+  boolean allowsIncomplete;
+
+  @Option(names = "--json", description = "Print JSON.")
+  boolean jsonRequested;
+
+  @Spec CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    Flags.checkUsage(
+        spec, !isPrimaryLost || !requiresPrimary, "--primary-lost excludes --require-primary");
+    var options =
+        new StandbyPromotion.Options(
+            share.createSettings(/* applyInterval= */ Duration.ZERO),
+            isPrimaryLost ? Duration.ZERO : primaryTimeout,
+            requiresPrimary,
+            allowsIncomplete);
+    Promotion.Report report =
+        StandbyPromotion.promoteStandby(
+            store.getLocation(), options, spec.commandLine().getErr()::println);
+    StandbyOrigin origin = report.origin();
+    ObjectNode document =
+        ReplicaApi.MAPPER
+            .createObjectNode()
+            .put("cluster_id", HexFormat.of().toHexDigits(report.clusterId()))
+            .put("lossless", !origin.getIsLossy())
+            .put("primary_fenced", origin.getIsPrimaryFenced());
+    ReplicateCommand.putCut(document, report.cutTime(), "cut_age_ms", origin.getPromotionMillis());
+    ArrayNode incomplete = document.putArray("incomplete_orgs");
+    report.incompleteKeys().forEach(key -> incomplete.addObject().put("org", key));
+    TextOutput.printDocument(spec.commandLine().getOut(), document, jsonRequested);
+    return ExitCode.OK;
+  }
+}

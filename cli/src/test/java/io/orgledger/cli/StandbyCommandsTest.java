@@ -1,0 +1,247 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.Replica;
+import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.bucket.StandbyReplication;
+import io.orgledger.internal.standby.Progress;
+import io.orgledger.internal.standby.ReplicationSettings;
+import io.orgledger.ledger.proto.CollectionAnswer;
+import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** {@code replicate} and {@code promote} between two emulators, with the ledger. */
+@Tag("slow")
+@Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
+class StandbyCommandsTest {
+  private static final String INVOICE =
+      "{'id':'%s','currency':'USD','lines':[{'description':'plan','amount':100}],'collect':true}";
+
+  private final Instant timestamp = Instant.now();
+
+  /** The ids of the invoices that the provider has charged, by webhook id. */
+  private final Map<String, String> charges = new ConcurrentHashMap<>();
+
+  private final WebhookHandler provider =
+      new WebhookHandler() {
+        @Override
+        public CompletionStage<CollectionAnswer> collectInvoice(Outbox.Delivery<Webhook> delivery) {
+          charges.put(delivery.id(), delivery.message().getInvoice().getId());
+          return CompletableFuture.completedStage(
+              CollectionAnswer.newBuilder()
+                  .setResult(CollectionResult.COLLECTION_RESULT_PAID)
+                  .build());
+        }
+
+        @Override
+        public CompletionStage<Empty> sendJobWebhook(Outbox.Delivery<Webhook> delivery) {
+          return CompletableFuture.completedStage(Empty.INSTANCE);
+        }
+      };
+
+  @TempDir Path directory;
+  private TestDeployment primary;
+  private TestDeployment standby;
+
+  @BeforeEach
+  void startStores() throws IOException {
+    primary = new TestDeployment(directory.resolve("primary"));
+    standby = new TestDeployment(directory.resolve("standby"));
+  }
+
+  @AfterEach
+  void stopStores() throws IOException {
+    primary.close();
+    standby.close();
+  }
+
+  @Test
+  void movesAFleetWithoutLoss() throws Exception {
+    primary.startReplica(provider);
+    primary.postEvent("acme", "before", 1, timestamp);
+    primary.sendRequest(
+        "PUT",
+        "/v1/orgs/erased/jobs/secret",
+        "{'cron':'0 0 1 1 *','action':{'type':'webhook','payload':{}}}");
+    var replication =
+        CompletableFuture.supplyAsync(this::runReplicate, task -> new Thread(task).start());
+    waitUntil(() -> standby.runCommand("get", "acme").out().contains("\"total\""));
+    assertThatThrownBy(standby::startReplica).hasMessageContaining("run 'orgledger promote' first");
+    standby.stopReplica();
+    expectJson(0, primary.importText("{'org':'imported','meters':{'m':{'total':'7'}}}"));
+    primary.sendRequest("DELETE", "/v1/orgs/erased", "");
+    waitUntil(() -> isErased(primary));
+    assertThat(standby.runCommand("get", "--entries", "erased").out()).doesNotContain("secret");
+    assertThat(primary.getMetric("standby_lag_millis")).isPositive();
+    assertThat(createInvoice(primary, "january")).isEqualTo(1);
+    primary.postEvent("acme", "last", 2, timestamp);
+    primary.sendRequest(
+        "PUT",
+        "/v1/orgs/idle/jobs/j",
+        "{'run_at':'"
+            + Instant.now().plusSeconds(3)
+            + "','action':{'type':'event','meter':'m','quantity':5}}");
+
+    JsonNode report = expectJson(0, standby.runCommand("promote", "--json", "--require-primary"));
+
+    assertThat(report.get("lossless").asBoolean()).isTrue();
+    assertThat(replication.join().exitCode()).isZero();
+    assertThat(primary.importText("{'org':'late'}").err()).contains("has replaced this cluster");
+    standby.startReplica(provider);
+    assertThat(standby.postEvent("acme", "before", 1, timestamp)).isEqualTo("duplicate");
+    assertThat(standby.postEvent("acme", "last", 2, timestamp)).isEqualTo("duplicate");
+    assertThat(readTotal("acme")).isEqualTo("3");
+    assertThat(readTotal("imported")).isEqualTo("7");
+    assertThat(createInvoice(standby, "february")).isEqualTo(2);
+    waitUntil(() -> charges.size() == 2 && readTotal("idle").equals("5"));
+    assertThat(charges.values()).containsExactlyInAnyOrder("january", "february");
+    assertThat(standby.runCommand("fsck").exitCode()).isZero();
+    assertThat(primary.runCommand("fsck").exitCode()).isZero();
+  }
+
+  @Test
+  void losesNoChargeAndRepeatsNoNumberWithALostPrimary() throws Exception {
+    primary.startReplica(provider);
+    long lostNumber;
+    try (StandbyReplication replication = startReplication()) {
+      waitUntil(() -> Progress.isSeeded(replication.readStatus().join().progress()));
+      assertThat(primary.postEvent("acme", "kept", 1, timestamp)).isEqualTo("saved");
+      createInvoice(primary, "january");
+      waitUntil(() -> charges.size() == 1);
+    }
+    assertThat(primary.postEvent("acme", "lost", 2, timestamp)).isEqualTo("saved");
+    lostNumber = createInvoice(primary, "february");
+    primary.emulator.createAdminClient().addFault(FaultRule.of(FaultRule.Action.ERROR));
+    assertThat(standby.runCommand("promote", "--require-primary", "--primary-timeout", "1s").err())
+        .contains("is unreachable");
+
+    JsonNode report =
+        expectJson(0, standby.runCommand("promote", "--json", "--primary-timeout", "1s"));
+
+    assertThat(report.get("lossless").asBoolean()).isFalse();
+    assertThat(report.get("primary_fenced").asBoolean()).isFalse();
+    standby.startReplica(provider);
+    assertThat(standby.postEvent("acme", "kept", 1, timestamp)).isEqualTo("duplicate");
+    assertThat(standby.postEvent("acme", "lost", 2, timestamp)).isEqualTo("saved");
+    assertThat(createInvoice(standby, "march")).isGreaterThan(lostNumber);
+    waitUntil(() -> charges.containsValue("march"));
+
+    primary.emulator.createAdminClient().clearFaults();
+    waitUntil(
+        () ->
+            primary
+                .postEvent("acme", UUID.randomUUID().toString(), 1, timestamp)
+                .equals("unavailable"));
+    primary.stopReplica();
+    assertThatThrownBy(primary::startReplica).hasMessageContaining("has replaced this cluster");
+    assertThat(charges.values()).containsExactlyInAnyOrder("january", "march");
+    assertThat(
+            expectJson(0, standby.runCommand("promote", "--json"))
+                .get("primary_fenced")
+                .asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void refusesUnsuitableStoresAndADetachedStandby() throws Exception {
+    expectJson(0, primary.importText("{'org':'acme'}"));
+    assertThat(primary.runCommand("promote").err()).contains("is not a standby");
+    assertThat(primary.runCommand("replicate", "--to", "s3://ledger/test").err())
+        .contains("holds the primary itself");
+    assertThat(
+            primary
+                .runCommand(
+                    "import",
+                    "--store",
+                    "s3://ledger/used",
+                    directory.resolve("primary/import.jsonl").toString())
+                .exitCode())
+        .isZero();
+    assertThat(primary.runCommand("replicate", "--to", "s3://ledger/used").err())
+        .contains("must be empty");
+    try (StandbyReplication replication = startReplication()) {
+      waitUntil(() -> Progress.isSeeded(replication.readStatus().join().progress()));
+    }
+    assertThat(standby.importText("{'org':'other'}").err()).contains("this cluster is a standby");
+    assertThatThrownBy(
+            () ->
+                primary.startReplica(
+                    provider, Replica.newBuilder().setHistoryRetention(Duration.ZERO)))
+        .hasMessageContaining("must not be 0");
+
+    assertThat(runReplicate("--detach").exitCode()).isZero();
+
+    assertThat(Bucket.readRecord(primary.getLocation()).getStandbysList()).isEmpty();
+    assertThat(runReplicate().err()).contains("was detached");
+    assertThat(standby.runCommand("promote").err()).contains("was detached");
+  }
+
+  private CommandResult runReplicate(String... flags) {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "replicate",
+                "--to",
+                "s3://ledger/test",
+                "--to-endpoint",
+                standby.emulator.getEndpoint().toString()));
+    arguments.addAll(List.of(flags));
+    return primary.runCommand(arguments.toArray(String[]::new));
+  }
+
+  private StandbyReplication startReplication() {
+    return new StandbyReplication(
+        primary.getLocation(),
+        standby.getLocation(),
+        ReplicationSettings.ofShare(1, 1, Duration.ofHours(1).toNanos(), 256 << 20));
+  }
+
+  private static boolean isErased(TestDeployment deployment) throws Exception {
+    return deployment
+        .requestJson("GET", "/v1/orgs/erased/erasure", "")
+        .path("status")
+        .asText()
+        .equals("complete");
+  }
+
+  private static long createInvoice(TestDeployment deployment, String id) throws Exception {
+    return deployment
+        .requestJson("POST", "/v1/orgs/acme/invoices", id, INVOICE.formatted(id))
+        .get("number")
+        .asLong();
+  }
+
+  /** Reads from the store, which gives no key a holder. */
+  private String readTotal(String org) throws IOException {
+    return expectJson(0, standby.runCommand("get", org)).at("/meters/m/total").asText();
+  }
+}

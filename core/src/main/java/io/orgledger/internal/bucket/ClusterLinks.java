@@ -1,0 +1,45 @@
+package io.orgledger.internal.bucket;
+
+import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.proto.ClusterLink;
+import java.util.HexFormat;
+
+/** Converts between store locations and the links that clusters store of each other. */
+final class ClusterLinks {
+  private ClusterLinks() {}
+
+  static ClusterLink createLink(long clusterId, StoreLocation location, String region) {
+    ClusterLink.Builder link =
+        ClusterLink.newBuilder()
+            .setClusterId(clusterId)
+            .setRegion(region)
+            .setPathStyle(location.isPathStyle());
+    for (StoreLocation.Shard shard : location.getShards()) {
+      link.addUrls("s3://" + shard.bucket() + "/" + shard.prefix());
+      if (shard.endpoint() != null) {
+        link.addEndpoints(shard.endpoint().toString());
+      }
+    }
+    return link.build();
+  }
+
+  /** Returns the location of {@code link}, with the credentials and permissions of {@code own}. */
+  static StoreLocation toLocation(ClusterLink link, StoreLocation own) {
+    StoreLocation.Builder builder =
+        StoreLocation.newBuilder()
+            .setClusterId(HexFormat.of().toHexDigits(link.getClusterId()))
+            .setRegion(link.getRegion())
+            .setPathStyle(link.getPathStyle())
+            .setInstanceMetadataEnabled(own.isInstanceMetadataEnabled())
+            .setDirectMinioAllowed(own.isDirectMinioAllowed());
+    link.getUrlsList().forEach(builder::addUrl);
+    link.getEndpointsList().forEach(builder::addEndpoint);
+    if (own.getCredentialsProvider() != null) {
+      builder.setCredentialsProvider(own.getCredentialsProvider());
+    }
+    if (own.getTrustedCertificates() != null) {
+      builder.setTrustedCertificates(own.getTrustedCertificates());
+    }
+    return builder.build();
+  }
+}

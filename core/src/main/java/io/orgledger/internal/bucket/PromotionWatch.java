@@ -1,0 +1,161 @@
+package io.orgledger.internal.bucket;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.http.HttpObjectStore;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.loop.WarningLog;
+import io.orgledger.internal.proto.ClusterLink;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.proto.StandbyRegistration;
+import io.orgledger.internal.s3.S3Dialects;
+import io.orgledger.internal.s3.S3Signer;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Failed;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.Standbys;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the {@code cluster} objects of a primary's standbys, so that a replica stops after a
+ * promotion that could not fence it. An unreachable standby stops nothing.
+ */
+public final class PromotionWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(PromotionWatch.class);
+  private static final long START_TIMEOUT_SECONDS = 5;
+
+  private final EventLoop loop;
+  private final StoreLocation location;
+  private final WarningLog warningLog = new WarningLog(PromotionWatch.class);
+  private final Map<Long, CompletableFuture<ObjectStore>> storesById = new ConcurrentHashMap<>();
+  private final Set<Long> readingIds = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ClusterLink successor;
+
+  public PromotionWatch(EventLoop loop, StoreLocation location) {
+    this.loop = loop;
+    this.location = location;
+  }
+
+  /** Throws if a standby of {@code bucket} has been promoted, and records that there. Blocks. */
+  public void checkStandbys(Bucket bucket) {
+    CompletableFuture.allOf(
+            bucket.getRecord().getStandbysList().stream()
+                .map(registration -> readStandby(registration.getStandby()))
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, START_TIMEOUT_SECONDS, SECONDS)
+        .join();
+    ClusterLink promoted = successor;
+    if (promoted != null) {
+      bucket.updateRecord(
+          record -> record.setSuccessor(record.hasSuccessor() ? record.getSuccessor() : promoted));
+      bucket.checkWritable();
+    }
+  }
+
+  /** Returns {@code records}, with a successor from the time that a poll has found one. */
+  public Supplier<ClusterRecord> startPolling(Supplier<ClusterRecord> records) {
+    loop.execute(() -> schedulePoll(records));
+    return () -> {
+      ClusterLink promoted = successor;
+      return promoted == null
+          ? records.get()
+          : records.get().toBuilder().setSuccessor(promoted).build();
+    };
+  }
+
+  private void schedulePoll(Supplier<ClusterRecord> records) {
+    loop.schedule(
+        Standbys.POLL_INTERVAL_NANOS,
+        () -> {
+          for (StandbyRegistration registration : records.get().getStandbysList()) {
+            if (!readingIds.contains(registration.getStandby().getClusterId())) {
+              var unused = readStandby(registration.getStandby());
+            }
+          }
+          schedulePoll(records);
+        });
+  }
+
+  /** The result completes normally after one request. */
+  private CompletableFuture<?> readStandby(ClusterLink standby) {
+    long id = standby.getClusterId();
+    readingIds.add(id);
+    return storesById
+        .computeIfAbsent(
+            id,
+            unused ->
+                CompletableFuture.supplyAsync(() -> openStore(standby), Callbacks.createPool()))
+        .thenCompose(
+            store -> {
+              var result = new CompletableFuture<GetResult>();
+              store.get(GetRequest.of(ObjectNames.CLUSTER), result::complete);
+              return result;
+            })
+        .handle(
+            (result, error) -> {
+              String problem =
+                  error == null ? inspectRecord(standby, result) : Futures.describeError(error);
+              if (error != null) {
+                storesById.remove(id);
+              }
+              if (problem != null) {
+                loop.execute(
+                    () ->
+                        warningLog.logWarning(
+                            "cannot check for a promotion: {}",
+                            Standbys.describeLink(standby) + ": " + problem));
+              }
+              return readingIds.remove(id);
+            });
+  }
+
+  /** Blocks for the credentials, but sends no request to the store. */
+  private ObjectStore openStore(ClusterLink standby) {
+    StoreLocation remote = ClusterLinks.toLocation(standby, location);
+    var signer = new S3Signer(loop.getStoreContext(), remote);
+    return new HttpObjectStore(
+        loop,
+        S3Dialects.createDialect(remote, remote.getShards().get(0), signer),
+        remote.getTrustedCertificates(),
+        new Metrics(),
+        /* metricPrefix= */ "");
+  }
+
+  /** Returns why {@code result} says nothing about {@code standby}, or null. */
+  private @Nullable String inspectRecord(ClusterLink standby, GetResult result) {
+    if (!(result instanceof Found found)) {
+      return result instanceof Failed failure ? failure.reason() : "it has no cluster";
+    }
+    try {
+      ClusterRecord record =
+          ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
+      if (record.getClusterId() != standby.getClusterId()) {
+        return "it has another cluster";
+      }
+      if (record.getOrigin().getRole() != StandbyOrigin.Role.ROLE_FOLLOWING) {
+        LOG.warn("the standby {} has been promoted", Standbys.describeLink(standby));
+        successor = standby;
+      }
+      return null;
+    } catch (CorruptObjectException e) {
+      return e.getMessage();
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.orgledger.internal.history;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The next records of one partition of a standby's inbox, up to the cut. They are applied to the
+ * keys, and then added to the standby's archive, which thus never has a record after the cut.
+ */
+public final class InboxWindow {
+  private static final int READ_AHEAD_BYTES = 8 << 20;
+
+  private final ArchiveTask task;
+  private final ArchiveTask inboxTask;
+  private final HistorySettings settings;
+  private final StoredManifest inbox;
+  private final ChangeRun window;
+
+  /** Opens the windows of one standby. */
+  public static final class Reader {
+    private final Scheduler scheduler;
+    private final StoreClient store;
+    private final StoreClient inboxStore;
+    private final HistorySettings settings;
+
+    public Reader(
+        Scheduler scheduler, StoreClient store, StoreClient inboxStore, HistorySettings settings) {
+      this.scheduler = scheduler;
+      this.store = store;
+      this.inboxStore = inboxStore;
+      this.settings = settings;
+    }
+
+    /**
+     * Opens the window after {@code appliedTime}, or passes on null if it is empty.
+     *
+     * @param onFailure also replaces the callback of each later call on the window
+     */
+    public void openWindow(
+        int partition,
+        long appliedTime,
+        long cutTime,
+        Consumer<@Nullable InboxWindow> callback,
+        Consumer<CopyFailure> onFailure) {
+      ArchiveTask task = CopyFailure.createTask(scheduler, store, onFailure);
+      ArchiveTask inboxTask = RunCopy.createSourceTask(task, inboxStore);
+      StoredManifest.ofAbsent(partition)
+          .reload(
+              inboxTask,
+              inbox -> {
+                long startTime = inbox.manifest().getStartTime();
+                if (appliedTime != 0 && appliedTime < startTime) {
+                  task.fail(
+                      /* isStale= */ true, "another process has applied partition " + partition);
+                  return;
+                }
+                ChangeRun window =
+                    RunCopy.selectWindow(inbox.manifest(), Math.max(appliedTime, startTime));
+                long endTime = Math.min(window.getEndTime(), cutTime);
+                callback.accept(
+                    endTime <= window.getAfterTime()
+                        ? null
+                        : new InboxWindow(
+                            task,
+                            inboxTask,
+                            settings,
+                            inbox,
+                            window.toBuilder().setEndTime(endTime).build()));
+              });
+    }
+  }
+
+  private InboxWindow(
+      ArchiveTask task,
+      ArchiveTask inboxTask,
+      HistorySettings settings,
+      StoredManifest inbox,
+      ChangeRun window) {
+    this.task = task;
+    this.inboxTask = inboxTask;
+    this.settings = settings;
+    this.inbox = inbox;
+    this.window = window;
+  }
+
+  public long getEndTime() {
+    return window.getEndTime();
+  }
+
+  /**
+   * Passes pages of about {@code pageBytes} to {@code consumer}, with the task that reads the next.
+   * The records are in the order of key hash and time, so few keys are in several pages.
+   */
+  public void readPages(
+      long pageBytes, BiConsumer<List<ChangeRecord>, Runnable> consumer, Runnable onRead) {
+    openSources(window, sources -> readPage(sources, pageBytes, consumer, onRead));
+  }
+
+  private void readPage(
+      List<ChangeSource> sources,
+      long pageBytes,
+      BiConsumer<List<ChangeRecord>, Runnable> consumer,
+      Runnable onRead) {
+    var collector = new RecordCollector(pageBytes, record -> true, record -> false);
+    ChangeMerge.mergeSources(
+        inboxTask,
+        sources,
+        collector,
+        result ->
+            RecordCollector.resolveReferences(
+                inboxTask,
+                collector.records,
+                records ->
+                    consumer.accept(
+                        records,
+                        result.isComplete()
+                            ? onRead
+                            : () -> readPage(sources, pageBytes, consumer, onRead))));
+  }
+
+  /** Adds the records that the standby's archive lacks. Their erasures are then pending there. */
+  public void archiveRecords(Runnable onArchived) {
+    StoredManifest.ofAbsent(inbox.partition())
+        .reload(
+            task,
+            archive -> {
+              if (archive.manifest().getEndTime() >= window.getEndTime()) {
+                onArchived.run();
+              } else {
+                archive.sweepGarbage(task, () -> addRun(archive, onArchived));
+              }
+            });
+  }
+
+  private void addRun(StoredManifest archive, Runnable onAdded) {
+    var update = new ManifestUpdate(task, archive, settings);
+    if (archive.etag() == null) {
+      update.next.setStartTime(inbox.manifest().getStartTime());
+    }
+    ChangeRun missing =
+        window.toBuilder()
+            .setAfterTime(Math.max(window.getAfterTime(), archive.manifest().getEndTime()))
+            .build();
+    openSources(
+        missing,
+        sources ->
+            new RunCopy(inboxTask, update, settings)
+                .copyWindow(missing, sources, () -> update.commit(unused -> onAdded.run())));
+  }
+
+  /**
+   * Applies the archive's erasures, drops its expired runs and advances its merges. Fails unless
+   * the erasures of this window are complete.
+   *
+   * @param expiryMillis the epoch time from which the retention counts back, or 0 if unknown
+   */
+  public void maintainArchive(long expiryMillis, Metrics metrics, Runnable onMaintained) {
+    var maintainer =
+        new PartitionMaintainer(inbox.partition(), task.scheduler, task.store, settings, metrics);
+    maintainer.runPass(
+        new IntervalListing(List.of(), Set.of(), /* maxTime= */ 0),
+        expiryMillis,
+        /* maxErasureTime= */ Long.MAX_VALUE,
+        hasChanged -> {
+          if (maintainer.hasCompletedErasures(window.getEndTime())) {
+            onMaintained.run();
+          } else {
+            task.fail(
+                /* isStale= */ true,
+                "partition "
+                    + inbox.partition()
+                    + " of the standby's history has pending erasures");
+          }
+        });
+  }
+
+  private void openSources(ChangeRun range, ArchiveTask.Callback<List<ChangeSource>> callback) {
+    ChangeSource.openRuns(
+        inboxTask,
+        inbox,
+        inbox.manifest().getRunsList(),
+        ChangeFilter.ofTimes(range.getAfterTime(), range.getEndTime()),
+        READ_AHEAD_BYTES,
+        callback);
+  }
+}

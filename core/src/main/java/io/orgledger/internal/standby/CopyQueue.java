@@ -1,0 +1,176 @@
+package io.orgledger.internal.standby;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.HashRange;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.head.KeyListing;
+import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.proto.StandbyProgress;
+import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys that need a copy: all keys once, imported keys, and those that an earlier attempt
+ * could not complete. No other work on the standby's keys may run during one of its steps.
+ */
+final class CopyQueue {
+  private static final int REQUEST_CONCURRENCY = 32;
+
+  private final Replication replication;
+  private final StoreClient standby;
+  private final @Nullable KeyCopier copier;
+  private final Queue<CopyRequest> importRequests = new ArrayDeque<>();
+  private long missingCount;
+
+  /** Unless {@code copiesKeys}, the primary is lost or ahead of a frozen cut, and is not read. */
+  CopyQueue(Replication replication, StandbyKeys keys, boolean copiesKeys, Metrics metrics) {
+    this.replication = replication;
+    standby = replication.createStandbyClient();
+    copier = copiesKeys ? new KeyCopier(replication, keys, metrics) : null;
+    metrics.setGauge("pending_copies", () -> importRequests.size() + missingCount);
+  }
+
+  /** Copies the keys of {@code requests}. Those that it cannot are stored as missing (rule 54). */
+  void copyKeys(List<CopyRequest> requests, Runnable onDone) {
+    Consumer<List<CopyRequest>> storeMissing =
+        failed ->
+            ConcurrentTasks.runAll(
+                replication.scheduler,
+                failed,
+                REQUEST_CONCURRENCY,
+                (request, onStored) ->
+                    standby.put(
+                        request.getObjectName(StandbyNames.MISSING_PREFIX),
+                        ByteString.EMPTY,
+                        onStored),
+                onDone);
+    if (copier == null) {
+      storeMissing.accept(requests);
+    } else {
+      copier.copyKeys(requests, storeMissing);
+    }
+  }
+
+  /** Copies one page of the primary's keys, and reports whether one was left. */
+  void seedNextPage(Consumer<Boolean> callback) {
+    StandbyProgress progress = replication.getProgress();
+    List<Integer> unseeded =
+        replication.settings.partitions().stream()
+            .filter(partition -> !progress.getPartitions(partition).getIsSeeded())
+            .toList();
+    if (unseeded.isEmpty()) {
+      callback.accept(false);
+      return;
+    }
+    // The cursors differ if the partitions were divided in another way before.
+    String cursor = progress.getPartitions(unseeded.get(0)).getSeedCursor();
+    List<Integer> partitions =
+        unseeded.stream()
+            .filter(partition -> progress.getPartitions(partition).getSeedCursor().equals(cursor))
+            .toList();
+    new KeyListing(HashRange.ALL, cursor.isEmpty() ? null : cursor)
+        .readPage(
+            replication.createPrimaryClient(),
+            replication.settings.getCopyBatchSize()
+                * HistoryNames.PARTITION_COUNT
+                / partitions.size(),
+            () -> {},
+            page ->
+                copyKeys(
+                    page.entries().stream()
+                        .filter(
+                            entry -> partitions.contains(HistoryNames.getPartition(entry.key())))
+                        .map(entry -> new CopyRequest(entry.key(), /* version= */ 0))
+                        .toList(),
+                    () -> saveCursor(partitions, page.nextCursor(), () -> callback.accept(true))));
+  }
+
+  private void saveCursor(List<Integer> partitions, @Nullable String cursor, Runnable onSaved) {
+    replication.updateProgress(
+        progress ->
+            Progress.changePartitions(
+                progress,
+                partitions,
+                next -> {
+                  if (cursor == null || next.getIsSeeded()) {
+                    next.clearSeedCursor().setIsSeeded(true);
+                  } else {
+                    next.setSeedCursor(cursor);
+                  }
+                }),
+        onSaved);
+  }
+
+  /** Lists the imported keys for {@link #copyNextImports}. */
+  void listImports(Runnable onListed) {
+    CopyRequest.listRequests(
+        replication.createPrimaryClient(),
+        getImportPrefix(),
+        requests -> {
+          importRequests.clear();
+          importRequests.addAll(selectOwn(requests));
+          onListed.run();
+        });
+  }
+
+  /** Copies some of the listed imports, and reports whether any was left. */
+  void copyNextImports(Consumer<Boolean> callback) {
+    List<CopyRequest> batch = new ArrayList<>();
+    while (batch.size() < replication.settings.getCopyBatchSize() && !importRequests.isEmpty()) {
+      batch.add(importRequests.remove());
+    }
+    copyKeys(
+        batch,
+        () ->
+            deleteRequests(
+                replication.createPrimaryClient(),
+                getImportPrefix(),
+                batch,
+                () -> callback.accept(!batch.isEmpty())));
+  }
+
+  /** Repeats the copies of the keys that are stored as missing. */
+  void copyMissingKeys(Runnable onDone) {
+    CopyRequest.listRequests(
+        standby,
+        StandbyNames.MISSING_PREFIX,
+        listed -> {
+          List<CopyRequest> requests = selectOwn(listed);
+          requireNonNull(copier)
+              .copyKeys(
+                  requests,
+                  failed -> {
+                    missingCount = failed.size();
+                    Set<CopyRequest> copied = new LinkedHashSet<>(requests);
+                    failed.forEach(copied::remove);
+                    deleteRequests(standby, StandbyNames.MISSING_PREFIX, copied, onDone);
+                  });
+        });
+  }
+
+  private List<CopyRequest> selectOwn(List<CopyRequest> requests) {
+    return requests.stream()
+        .filter(request -> replication.settings.containsKey(request.key()))
+        .toList();
+  }
+
+  private String getImportPrefix() {
+    return StandbyNames.getImportPrefix(replication.getStandbyCluster().getClusterId());
+  }
+
+  private static void deleteRequests(
+      StoreClient store, String prefix, Collection<CopyRequest> requests, Runnable onDeleted) {
+    store.deleteAll(
+        requests.stream().map(request -> request.getObjectName(prefix)).toList(), onDeleted);
+  }
+}

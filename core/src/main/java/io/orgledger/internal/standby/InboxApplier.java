@@ -1,0 +1,101 @@
+package io.orgledger.internal.standby;
+
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.history.InboxWindow;
+import io.orgledger.internal.proto.StandbyProgress;
+import java.util.List;
+
+/** Brings a standby's keys and archive to the cut, from the records in its inbox. */
+final class InboxApplier {
+  private static final int PARTITION_CONCURRENCY = 4;
+
+  private final Replication replication;
+  private final StandbyKeys keys;
+  private final RecordApplier records;
+  private final CopyQueue copies;
+  private final Metrics metrics;
+
+  InboxApplier(Replication replication, StandbyKeys keys, CopyQueue copies, Metrics metrics) {
+    this.keys = keys;
+    this.copies = copies;
+    this.replication = replication;
+    this.metrics = metrics;
+    records = new RecordApplier(replication.scheduler, keys, metrics);
+  }
+
+  /** Applies {@code partitions} up to the cut as this process knows it now, or further. */
+  void applyPartitions(List<Integer> partitions, Runnable onApplied) {
+    long cutTime = Progress.getCutTime(replication.getProgress());
+    ConcurrentTasks.runAll(
+        replication.scheduler,
+        partitions,
+        PARTITION_CONCURRENCY,
+        (partition, onDone) -> applyPartition(partition, cutTime, onDone),
+        onApplied);
+  }
+
+  private void applyPartition(int partition, long minTime, Runnable onApplied) {
+    StandbyProgress progress = replication.getProgress();
+    StandbyProgress.Partition own = progress.getPartitions(partition);
+    if (own.getAppliedTime() >= minTime || own.getIsFinal()) {
+      onApplied.run();
+      return;
+    }
+    Runnable repeat = () -> applyPartition(partition, minTime, onApplied);
+    createReader(progress)
+        .openWindow(
+            partition,
+            own.getAppliedTime(),
+            Progress.getCutTime(progress),
+            window -> {
+              if (window == null) {
+                onApplied.run();
+              } else {
+                applyWindow(progress, partition, window, repeat);
+              }
+            },
+            failure ->
+                replication.handleFailure(
+                    "apply partition " + partition, own.getAppliedTime(), failure, repeat));
+  }
+
+  /** The archive loses the records before an erasure, so the keys get theirs first. */
+  private void applyWindow(
+      StandbyProgress progress, int partition, InboxWindow window, Runnable onApplied) {
+    Runnable saveProgress =
+        () ->
+            replication.updateProgress(
+                current -> Progress.recordApplication(current, partition, window.getEndTime()),
+                onApplied);
+    // A promotion leaves the archive's erasures and merges to the replicas.
+    Runnable maintain =
+        Progress.isFrozen(progress)
+            ? saveProgress
+            : () -> window.maintainArchive(keys.getExpiryMillis(), metrics, saveProgress);
+    Runnable archive = () -> window.archiveRecords(maintain);
+    if (!Progress.hasReached(progress, StandbyProgress.Phase.PHASE_FOLLOWING)) {
+      // No key has been copied yet, and each copy will have the writes up to this cut.
+      archive.run();
+      return;
+    }
+    boolean isSeeded = progress.getPartitions(partition).getIsSeeded();
+    window.readPages(
+        replication.settings.getPageBytes(),
+        (page, readNext) ->
+            records.applyRecords(
+                page, isSeeded, incomplete -> copies.copyKeys(incomplete, readNext)),
+        archive);
+  }
+
+  private InboxWindow.Reader createReader(StandbyProgress progress) {
+    HistorySettings history = replication.settings.history();
+    return new InboxWindow.Reader(
+        replication.scheduler,
+        replication.createStandbyClient(),
+        replication.createInboxClient(),
+        progress.getRetentionMillis() == 0
+            ? history
+            : history.withRetentionMillis(progress.getRetentionMillis()));
+  }
+}

@@ -1,0 +1,285 @@
+package io.orgledger.internal.standby;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.head.CreationMarkers;
+import io.orgledger.internal.head.HeadStore;
+import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.page.Checkpoint;
+import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of a key in a standby, in which this process takes the role of its holder. The round's
+ * first head put starts it, and any other put ends it. So the head stands for the open log of
+ * safety rule 20, and any number of processes may work on a key.
+ */
+final class KeyRound implements Uploader.LogConfirmation {
+  private static final long ERASURE_RETRY_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Replication replication;
+  private final StoreClient store;
+  private final StateStore states;
+  private final String key;
+  private final Consumer<Outcome> onEnded;
+  private final long nonce;
+  private @Nullable StoredHead stored;
+  private Head source = Head.newBuilder().setIdsHaveRounds(true).build();
+  private KeyState state;
+  private long round;
+  private boolean hasMarker;
+
+  /** How a round has ended. */
+  sealed interface Outcome {}
+
+  /** The head has the state, without pending work. */
+  record Saved() implements Outcome {}
+
+  /** Another process has changed the head, so the work must start over. */
+  record Conflict() implements Outcome {}
+
+  /** An object of the key is damaged, in either cluster. */
+  record Damaged(String reason) implements Outcome {}
+
+  KeyRound(
+      Replication replication,
+      StoreClient store,
+      StateStore states,
+      String key,
+      Consumer<Outcome> onEnded) {
+    this.replication = replication;
+    this.store = store;
+    this.states = states;
+    this.key = key;
+    this.onEnded = onEnded;
+    nonce = replication.scheduler.getRandom().nextLong();
+    state = states.openEmptyState(key);
+  }
+
+  void open(Runnable onOpened) {
+    readHead(
+        found -> {
+          try {
+            if (found != null) {
+              stored = StoredHead.decode(key, found);
+              source = stored.head();
+              state = states.openState(key, source.getSnapshot());
+            }
+          } catch (CorruptObjectException e) {
+            end(new Damaged(String.valueOf(e.getMessage())));
+            return;
+          }
+          if (found != null && !source.getIsReplicated()) {
+            // Safety rule 56.
+            replication.fail("the standby has been promoted, and its replicas are running");
+            return;
+          }
+          // As for an import. No earlier attempt has copied pages under the same names.
+          round = Math.max(source.getRound() + 1, replication.scheduler.getWallMillis());
+          hasMarker = source.getHasMarker();
+          if (state.isErasurePending()) {
+            // The process that began the erasure deletes every page while its round lasts.
+            putHead(source.getSnapshot(), onOpened);
+          } else {
+            onOpened.run();
+          }
+        });
+  }
+
+  long getRound() {
+    return round;
+  }
+
+  /** Returns an uploader of pages whose puts this round fences. */
+  Uploader createUploader() {
+    return new Uploader(store, this);
+  }
+
+  KeyState getState() {
+    return state;
+  }
+
+  /** Replaces the state by a copy of the primary's, which was read from {@code primaryHead}. */
+  void saveCopy(Head primaryHead, Snapshot snapshot) {
+    try {
+      state = states.openState(key, snapshot);
+    } catch (CorruptObjectException e) {
+      end(new Damaged(String.valueOf(e.getMessage())));
+      return;
+    }
+    source = primaryHead;
+    boolean hasOldPages = stored != null;
+    saveState(hasOldPages ? () -> states.collectPages(key, this::finishWork) : this::finishWork);
+  }
+
+  /** Saves the changes of {@link #getState}, and ends the round. */
+  void saveChanges() {
+    saveState(this::finishWork);
+  }
+
+  /** Ends the round without changes, after the work that an interrupted round has left. */
+  void finishWork() {
+    // A promotion leaves the merges to the key's next holder.
+    boolean awaitsMerges = state.hasMerges() && !Progress.isFrozen(replication.getProgress());
+    if (state.isErasurePending() || awaitsMerges) {
+      state.runAfterMerges(this::advanceWork);
+    } else if (stored == null || hasMarker) {
+      end(new Saved());
+    } else if (stored.head().getPutCount() == 1 && stored.head().getNonce() == nonce) {
+      CreationMarkers.putMarker(store, key, /* hedgeDelayNanos= */ 0, () -> end(new Saved()));
+    } else {
+      CreationMarkers.ensureMarker(store, key, () -> end(new Saved()));
+    }
+  }
+
+  /** A page can be absent because another process has replaced the head. */
+  void handlePageFailure(PageFailure failure) {
+    confirmOpen(isOpen -> end(isOpen ? new Damaged(failure.reason()) : new Conflict()));
+  }
+
+  void end(Outcome outcome) {
+    state.discard();
+    onEnded.accept(outcome);
+  }
+
+  @Override
+  public void confirmOpen(Consumer<Boolean> callback) {
+    readHead(found -> callback.accept(found == null ? stored == null : isOwnHead(found)));
+  }
+
+  private boolean isOwnHead(Found found) {
+    try {
+      return (stored != null && stored.etag().equals(found.etag()))
+          || StoredHead.decode(key, found).head().getNonce() == nonce;
+    } catch (CorruptObjectException reportedByNextRound) {
+      return false;
+    }
+  }
+
+  private void readHead(Consumer<@Nullable Found> callback) {
+    store.get(
+        GetRequest.of(ObjectNames.getHeadName(key)),
+        result -> callback.accept(result instanceof Found found ? found : null));
+  }
+
+  private void saveState(Runnable onSaved) {
+    Runnable save = () -> updateScheduleMarkers(() -> saveCheckpoint(onSaved));
+    if (stored == null || hasMarker) {
+      save.run();
+    } else {
+      CreationMarkers.ensureMarker(
+          store,
+          key,
+          () -> {
+            hasMarker = true;
+            save.run();
+          });
+    }
+  }
+
+  /** As for an imported key, these markers get the key a holder after the promotion. */
+  private void updateScheduleMarkers(Runnable next) {
+    String oldName =
+        findScheduleMarker(
+            stored == null ? 0 : stored.head().getSnapshot().getBuffer().getNextDueMillis());
+    String newName = findScheduleMarker(state.getNextDueMillis());
+    if (Objects.equals(oldName, newName)) {
+      next.run();
+      return;
+    }
+    Runnable putMarker = newName == null ? next : () -> store.put(newName, ByteString.EMPTY, next);
+    // A due marker stays, since a delayed deletion could remove a later one and so a key's timers.
+    if (ObjectNames.getPauseMarkerName(key).equals(oldName)) {
+      store.deleteAll(List.of(ObjectNames.getPauseMarkerName(key)), putMarker);
+    } else {
+      putMarker.run();
+    }
+  }
+
+  private @Nullable String findScheduleMarker(long dueMillis) {
+    if (dueMillis == OperationRunner.PAUSED_DUE_MILLIS) {
+      return ObjectNames.getPauseMarkerName(key);
+    }
+    return dueMillis == 0 ? null : ObjectNames.getDueMarkerName(key);
+  }
+
+  private void saveCheckpoint(Runnable onSaved) {
+    state.prepareCheckpoint(
+        round,
+        result -> {
+          if (result instanceof Checkpoint checkpoint) {
+            putHead(
+                checkpoint.snapshot(),
+                () -> {
+                  checkpoint.onSaved().run();
+                  onSaved.run();
+                });
+          } else {
+            handlePageFailure((PageFailure) result);
+          }
+        });
+  }
+
+  /** Publishes the finished merges, or takes the next step of the erasure (safety rule 55). */
+  private void advanceWork() {
+    KeyState.ErasureStep step =
+        state.isErasurePending() ? state.advanceErasure(round) : new KeyState.SaveCheckpoint();
+    if (step instanceof KeyState.SaveCheckpoint) {
+      saveCheckpoint(this::finishWork);
+      return;
+    }
+    if (step instanceof KeyState.PurgeLogs purge) {
+      // A standby has no logs.
+      purge.onPurged().run();
+    }
+    replication.scheduler.schedule(
+        ERASURE_RETRY_NANOS,
+        () ->
+            confirmOpen(
+                isOpen -> {
+                  if (isOpen) {
+                    finishWork();
+                  } else {
+                    end(new Conflict());
+                  }
+                }));
+  }
+
+  private void putHead(Snapshot snapshot, Runnable onStored) {
+    long dueMillis = snapshot.getBuffer().getNextDueMillis();
+    new HeadStore(store, replication.scheduler.getRandom())
+        .replicateKey(
+            stored,
+            source,
+            Head.newBuilder()
+                .setKey(key)
+                .setRound(round)
+                .setNonce(nonce)
+                .setHasMarker(hasMarker)
+                .setSnapshot(snapshot),
+            dueMillis == OperationRunner.PAUSED_DUE_MILLIS ? 0 : dueMillis,
+            head -> {
+              if (head == null) {
+                end(new Conflict());
+              } else {
+                stored = head;
+                onStored.run();
+              }
+            });
+  }
+}

@@ -1,0 +1,104 @@
+package io.orgledger.internal.standby;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.internal.history.ArchiveListing;
+import io.orgledger.internal.history.CopyFailure;
+import io.orgledger.internal.history.InboxWriter;
+import io.orgledger.internal.proto.StandbyProgress;
+import io.orgledger.internal.store.StoreClient;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Copies the closed records of some partitions to the inbox, and so advances the cut. */
+final class Shipper {
+  private final Replication replication;
+  private final StoreClient primary;
+  private final Map<Integer, InboxWriter> writers = new TreeMap<>();
+  private final Set<Integer> runningPartitions = new HashSet<>();
+
+  Shipper(Replication replication, List<Integer> partitions) {
+    this.replication = replication;
+    primary =
+        replication.wrapPrimary(
+            store ->
+                new SectionCache(
+                    store,
+                    replication.scheduler,
+                    partitions,
+                    replication.settings.getSectionCacheBytes()));
+    for (int partition : partitions) {
+      writers.put(
+          partition,
+          new InboxWriter(
+              partition,
+              replication.scheduler,
+              replication.createInboxClient(),
+              replication.settings.history()));
+    }
+  }
+
+  /**
+   * Ships what {@code listing} has closed, in each partition that has finished the previous one.
+   */
+  void startShipping(ArchiveListing listing) {
+    for (int partition : writers.keySet()) {
+      if (runningPartitions.add(partition)) {
+        shipPartition(partition, listing, () -> runningPartitions.remove(partition));
+      }
+    }
+  }
+
+  /** Ships until the cut is at {@code latestTime}, which follows all records, or is frozen. */
+  void shipAll(long latestTime, Runnable onShipped) {
+    StandbyProgress progress = replication.getProgress();
+    if (Progress.getCutTime(progress) >= latestTime || Progress.isFrozen(progress)) {
+      onShipped.run();
+      return;
+    }
+    var failure =
+        new CopyFailure(/* isTransient= */ true, "the archive lacks the end of a sealed log");
+    Runnable repeat = () -> shipAll(latestTime, onShipped);
+    ArchiveListing.loadFinal(
+        primary,
+        latestTime,
+        listing ->
+            ConcurrentTasks.runAll(
+                replication.scheduler,
+                writers.keySet(),
+                writers.size(),
+                (partition, onDone) -> shipPartition(partition, listing, onDone),
+                () ->
+                    replication.handleFailure(
+                        "ship the last records",
+                        Progress.getCutTime(replication.getProgress()),
+                        failure,
+                        repeat)));
+  }
+
+  private void shipPartition(int partition, ArchiveListing listing, Runnable onDone) {
+    StandbyProgress.Partition progress = replication.getProgress().getPartitions(partition);
+    requireNonNull(writers.get(partition))
+        .shipRecords(
+            primary,
+            listing,
+            progress,
+            position ->
+                replication.updateProgress(
+                    current -> Progress.recordShipment(current, partition, position),
+                    () -> {
+                      if (position.hasMore() && !Progress.isFrozen(replication.getProgress())) {
+                        shipPartition(partition, listing, onDone);
+                      } else {
+                        onDone.run();
+                      }
+                    }),
+            // The next attempt needs a new listing, since this one may name deleted objects.
+            failure ->
+                replication.handleFailure(
+                    "ship partition " + partition, progress.getShippedTime(), failure, onDone));
+  }
+}

@@ -1,0 +1,88 @@
+package io.orgledger.internal.standby;
+
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.state.PagedStateStore;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.store.Uploader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Opens the keys of a standby, one {@link KeyRound} at a time for each. */
+final class StandbyKeys {
+  private static final long CLOCK_POLL_NANOS = MINUTES.toNanos(1);
+
+  /** An erasure takes several puts, so two processes could end each other's rounds forever. */
+  private static final Backoff CONFLICT_BACKOFF_NANOS =
+      new Backoff(MILLISECONDS.toNanos(100), MINUTES.toNanos(1));
+
+  private final Replication replication;
+  private final StoreClient store;
+  private final PagedStateStore states;
+  private final Map<String, KeyRound> roundsByKey = new HashMap<>();
+
+  StandbyKeys(Replication replication) {
+    this.replication = replication;
+    store = replication.createPacedStandby();
+    states =
+        new PagedStateStore(
+            replication.scheduler, store, store, new Metrics(), replication.settings.state());
+    states.setConfirmations(this::getConfirmation);
+  }
+
+  /** Lets checkpoints drop the expired request ids, and the archive its expired records. */
+  void startClock() {
+    states.getClock().startPolling(CLOCK_POLL_NANOS);
+  }
+
+  /** Returns the epoch time from which the retention counts back, or 0 if it is unknown. */
+  long getExpiryMillis() {
+    return states.getClock().readTime().retentionMillis();
+  }
+
+  /**
+   * Passes on the next round of {@code key}, and a further one after each conflict.
+   *
+   * @param onEnded runs once, also if no round can be opened, and never with a conflict
+   */
+  void updateKey(String key, Consumer<KeyRound> onOpened, Consumer<KeyRound.Outcome> onEnded) {
+    startRound(key, /* conflictCount= */ 0, onOpened, onEnded);
+  }
+
+  private void startRound(
+      String key,
+      int conflictCount,
+      Consumer<KeyRound> onOpened,
+      Consumer<KeyRound.Outcome> onEnded) {
+    Scheduler scheduler = replication.scheduler;
+    var round =
+        new KeyRound(
+            replication,
+            store,
+            states,
+            key,
+            outcome -> {
+              roundsByKey.remove(key);
+              if (outcome instanceof KeyRound.Conflict) {
+                scheduler.schedule(
+                    CONFLICT_BACKOFF_NANOS.sampleDelay(conflictCount, scheduler.getRandom()),
+                    () -> startRound(key, conflictCount + 1, onOpened, onEnded));
+              } else {
+                onEnded.accept(outcome);
+              }
+            });
+    checkInvariant(roundsByKey.put(key, round) == null, "key=%s is already open", key);
+    round.open(() -> onOpened.accept(round));
+  }
+
+  private Uploader.LogConfirmation getConfirmation(String key, long round) {
+    KeyRound open = roundsByKey.get(key);
+    return open != null && open.getRound() == round ? open : callback -> callback.accept(false);
+  }
+}
