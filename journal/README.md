@@ -6,7 +6,7 @@ The journal records why the system is as it is: each problem, the options with t
 | Directory | Contents |
 | --- | --- |
 | [decisions/](decisions) | One file for each design decision, by area. The index follows |
-| [measurements/](measurements) | Profiles and benchmark runs: [the baseline](measurements/baseline.md), [CPU for each write](measurements/throughput.md) and [after 0.3.0](measurements/write-cpu.md), [400 replicas](measurements/scale.md), [the fleet benchmark](measurements/fleet-benchmark.md), [features](measurements/features.md), [the cost of correctness fixes](measurements/cost-of-correctness-fixes.md), [every run of releases 0.1.0 and 0.2.0](measurements/releases-0.1-and-0.2.md), [the runs of release 0.3.0](measurements/release-0.3.md), also [on separate machines](measurements/separate-machines-0.3.md) |
+| [measurements/](measurements) | Profiles and benchmark runs: [the baseline](measurements/baseline.md), [CPU for each write](measurements/throughput.md) and [after 0.3.0](measurements/write-cpu.md), [400 replicas](measurements/scale.md) and [up to 1,000 simulated ones](measurements/simulated-scale.md), [the fleet benchmark](measurements/fleet-benchmark.md), [features](measurements/features.md), [the cost of correctness fixes](measurements/cost-of-correctness-fixes.md), [every run of releases 0.1.0 and 0.2.0](measurements/releases-0.1-and-0.2.md), [the runs of release 0.3.0](measurements/release-0.3.md), also [on separate machines](measurements/separate-machines-0.3.md) |
 | [bugs/open/](bugs/open) | Analyses of [known issues](../docs/known-issues.md) and of limits without a fix. A known issue that remains from a partial fix is described in that fix's file |
 | [bugs/fixed/](bugs/fixed) | One file for each fixed bug, by area: its symptom, cause, fix and test. [bugs/README.md](bugs/README.md) indexes both directories |
 
@@ -118,7 +118,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [key-unloading](decisions/ownership/key-unloading.md) | A state is unloaded without a checkpoint | Current |
 | [mass-failure](decisions/ownership/mass-failure.md) | The loss of a third of the fleet, with commit streams | Current |
 | [rendezvous-hashing](decisions/ownership/rendezvous-hashing.md) | Rendezvous hashing for each key | Current |
-| [hot-keys](decisions/ownership/hot-keys.md) | Relays and pacing for the forwards of a hot key | Current |
+| [hot-keys](decisions/ownership/hot-keys.md) | Relays and pacing for the forwards of a hot key | Current; load-classes replaces the choice of relays |
+| [load-classes](decisions/ownership/load-classes.md) | Relays, streams and merges go to members with spare CPU; hot keys at 400 replicas | Current |
 | [weights](decisions/ownership/weights.md) | Weighted placement, and a slow replica that lowers its own weight | Current |
 | [takeover-prefetch](decisions/ownership/takeover-prefetch.md) | Takeovers prefetch during the seal wait | Current |
 | [transfer-scheduler](decisions/ownership/transfer-scheduler.md) | Member states, and one scheduler for all moves | Current |

@@ -36,6 +36,8 @@ The holder advertises a hot key by gossip. A hint in each answer would have need
 
 ## The target is missed
 
+These figures precede [load classes](load-classes.md), which also replace the choice of relays by rank.
+
 The target is 1.25 times the first row, about 128 ms. The result is 1.3 to 2.3 times. HTTP with uniform keys is no better, so the rest is not the hot key:
 the median replica is 67% busy with packets, several are above 90%, and the slow writes are spread over dozens of holders. Keys and streams were still moving in most measured periods.
 

@@ -1,0 +1,45 @@
+# 100, 400 and 1,000 replicas in the simulator
+
+All runs use the [CPU model](../decisions/testing/simulated-cpu.md) of one-core reference machines, default settings with change history, 375 writes/s for each replica, and seed 1, once each. The load starts as one step.
+A scratch driver called `FleetSimulation` for consecutive phases. `orgledger simulate --deploy N --keys-per-replica K --entry E --distribution D --warm-up T` runs the same fleet.
+The simulator charges nothing for computation, such as a new view or a merge of the history, and its writes are a third smaller than real events.
+
+## Before any change
+
+At 6dbfbe45, with 500 keys for each replica, or 100 in the last row.
+
+| Replicas | Load | p99 of consecutive phases, ms | Streams | Median core, % | $ for each million writes |
+| --- | --- | --- | --- | --- | --- |
+| 100 | Java client, uniform | 102; 115 (4 s each) | 5 to 6 | 32 | 0.06 to 0.07 |
+| 100 | HTTP, uniform | 185; 281 (5 s) | 5 to 7 | 66 | 0.07 to 0.12 |
+| 100 | HTTP, Zipf | 423; 195; 172; 183; 126 (5 s) | 5 to 7 | 70 | |
+| 400 | Java client, uniform | 138; 117; 111 (3 s) | 19 to 24 | 34 | 0.06 to 0.08 |
+| 400 | HTTP, uniform | 286; 506 (3 s) | 22 to 26 | 69 | 0.08 to 0.13 |
+| 400 | HTTP, Zipf | Above 1,200 throughout 18 s, counting only the writes that ended in their phase | 22 to 25 | 68 to 82 | Up to 0.24 |
+| 1,000 | Java client, uniform | 151; 166; 120; 142 (2 s); 182 for a killed replica's keys | 44 to 52 | 35 | 0.05 to 0.07 |
+
+[Load classes](../decisions/ownership/load-classes.md) has the causes and the fix of the rows with HTTP.
+
+## Work that grows with the fleet
+
+From reading the code, and from the counts of those runs.
+
+| Work | On one replica | Verdict |
+| --- | --- | --- |
+| Connections | Opens one to each peer: 999 | Bounded by the fleet, and idle ones carry nothing |
+| Pings and gossip | 8 overlay peers | Advertisements changed at any time, 20 times a second in the overload. They now change together |
+| Peer messages, Java client | 145 a second at 100, 153 at 400, 155 at 1,000 | Constant |
+| Statuses of stream writers | A writer sends at most 200 a second, and a member gets 11 a second from 55 writers | Bounded |
+| The search for a writer | Asked 48 members in one order | With over 48 streams those could all be full. Fixed |
+| Ingest of the history, on 16 replicas | 80 GETs a second at 400, 200 at 1,000, and 400 at a million writes a second, plus one for each log and step | **Could not keep up from about 1,000 logs.** Fixed, see below |
+| Relays | Ranked all members for each hot key in each view | Fixed |
+| Releases of members | One GET for each member that has sent no message within a second of its appearance, one at a time | Bounded |
+| Peer keys | One GET for each peer, cached, and 64 at a time | Bounded |
+| Retirement of a stream writer | Its recoverer reads every member's root | 1,000 GETs for each such log |
+| Due markers of an import | Every replica listed all of them | Each now lists its own range of hashes. 100 million markers take 100,000 pages, where 400 replicas took 40 million (calculated) |
+
+### The history's ingest
+
+A step takes interval objects until their sections have 8 MB, or 4 MB for a reader. Every log has one object that spans the step's start, with a section of about 8 KB. So with 1,000 logs, or 500 for a reader,
+those alone filled the step, which then advanced by one object: 5 ms. The same objects made a pass due at every poll. And four requests at a time read 200 objects a second at most.
+The spanning objects no longer count, and the concurrency grows with the backlog. The simulator's smaller records hid the first fault; `PartitionTailTest` has the real sizes.
