@@ -2,11 +2,14 @@ package io.orgledger.internal.embedded;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.ConcurrencyLimiter;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Listed;
+import io.orgledger.internal.store.RangeListing;
 import io.orgledger.internal.transfer.DueIndexClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the due markers of this replica's share of the keys. A key that was imported idle gets
+ * Replaces the due markers of this replica's range of key hashes. A key that was imported idle gets
  * its entry in the due index. Any other is taken over: one that was imported below feature level 3,
  * has had a holder since, or that {@link UnmarkedImportScan} could not read.
  */
@@ -27,6 +30,8 @@ final class DueImportMonitor {
   private final DueIndexClient index;
   private final ConcurrencyLimiter<String> reads;
   private final ConcurrencyLimiter<String> takeovers;
+
+  private HashRange range = HashRange.ALL;
 
   // The current page of the listing.
   private final List<String> indexedMarkerNames = new ArrayList<>();
@@ -43,28 +48,51 @@ final class DueImportMonitor {
 
   /** Repeats until the event loop closes. */
   void pollMarkers() {
+    range = markers.findHashRange();
+    if (range.start() == range.end()) {
+      markers.scheduler().schedule(POLL_NANOS, this::pollMarkers);
+      return;
+    }
+    // A range needs up to 30 listings, and one of all markers usually finds none.
     markers
         .store()
         .listPage(
             ObjectNames.DUE_MARKER_PREFIX,
-            nextToken,
+            null,
             page -> {
-              List<String> keys =
-                  ObjectNames.parseMarkerNames(ObjectNames.DUE_MARKER_PREFIX, page.names()).stream()
-                      .filter(markers::isTarget)
-                      .toList();
-              nextToken = page.continuationToken();
-              pendingCount = keys.size() + 1;
-              keys.forEach(reads::submitTask);
-              finishKey();
+              if (page.continuationToken() == null) {
+                replaceMarkers(page);
+              } else {
+                listRange();
+              }
             });
+  }
+
+  private void listRange() {
+    new RangeListing(markers.store(), range)
+        .listPage(ObjectNames.DUE_MARKER_PREFIX, nextToken, this::replaceMarkers);
+  }
+
+  private void replaceMarkers(Listed page) {
+    List<String> keys =
+        ObjectNames.parseMarkerNames(ObjectNames.DUE_MARKER_PREFIX, page.names()).stream()
+            .filter(range::containsKey)
+            .toList();
+    nextToken = page.continuationToken();
+    pendingCount = keys.size() + 1;
+    keys.forEach(reads::submitTask);
+    finishKey();
   }
 
   private void finishKey() {
     if (--pendingCount == 0) {
       markers.store().deleteGarbage(List.copyOf(indexedMarkerNames));
       indexedMarkerNames.clear();
-      markers.scheduler().schedule(nextToken == null ? POLL_NANOS : 0, this::pollMarkers);
+      if (nextToken == null) {
+        markers.scheduler().schedule(POLL_NANOS, this::pollMarkers);
+      } else {
+        listRange();
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.orgledger.internal.embedded;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.Replica;
+import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.execution.ScheduleStatus;
@@ -26,6 +27,13 @@ record ImportMarkers(Scheduler scheduler, StoreClient store, Replica replica, Su
   boolean isTarget(String key) {
     Member target = replica.isReady() ? view.get().findTarget(Text.computeHash(key)) : null;
     return target != null && target.name().equals(replica.getName());
+  }
+
+  /** Returns this replica's share of the key hashes, which is empty for some in a large fleet. */
+  HashRange findHashRange() {
+    List<String> names = view.get().getCandidateReplicas().stream().map(Member::name).toList();
+    int index = replica.isReady() ? names.indexOf(replica.getName()) : -1;
+    return index < 0 ? new HashRange(0, 0) : HashRange.ofPartition(index + 1, names.size());
   }
 
   /** Gives {@code key} a holder, if it has a head. The status is null if that failed. */
