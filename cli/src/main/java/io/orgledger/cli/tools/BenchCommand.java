@@ -8,6 +8,7 @@ import io.orgledger.cli.warmup.WarmUp;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.testkit.bench.Deployment;
 import io.orgledger.testkit.bench.FaultTarget;
+import io.orgledger.testkit.bench.IdleKeyBenchmark;
 import io.orgledger.testkit.bench.JobLoad;
 import io.orgledger.testkit.bench.KeyGroups;
 import io.orgledger.testkit.bench.KeyHistory;
@@ -108,6 +109,12 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--debits",
       description = "Send transactions that subtract from an entry with a minimum, not events.")
   boolean sendsDebits;
+
+  @Option(
+      names = "--idle-keys",
+      paramLabel = "N",
+      description = "Also preload N keys with a monthly job, which get no load. Default: 0.")
+  int idleKeyCount;
 
   @Option(names = "--no-preload", description = "Use the keys as they are, existing or not.")
   boolean skipsPreload;
@@ -264,6 +271,10 @@ public final class BenchCommand implements Callable<Integer> {
         keys.getSizes(),
         history.getHistory(),
         this::printProgress);
+    if (idleKeyCount > 0) {
+      printProgress("Preloading %,d idle keys".formatted(idleKeyCount));
+      IdleKeyBenchmark.importIdleKeys(deployment.getStore().location(), idleKeyCount);
+    }
     if (isLocal) {
       Files.writeString(cluster.getDirectory().resolve(PRELOAD_MARKER), describePreload());
     }
@@ -281,7 +292,8 @@ public final class BenchCommand implements Callable<Integer> {
         + " "
         + history.getHistory()
         + " "
-        + cluster.shardCount;
+        + cluster.shardCount
+        + (idleKeyCount > 0 ? " " + idleKeyCount : "");
   }
 
   /** Without {@code --meters} the run has a new meter, whose totals start at zero. */

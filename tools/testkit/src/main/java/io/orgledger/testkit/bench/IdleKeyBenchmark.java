@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.orgledger.api.Empty;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.api.WriteResult;
@@ -101,7 +102,15 @@ public final class IdleKeyBenchmark {
 
   /** Imports the idle keys, each with a monthly job. Call it before the replicas start. */
   public void importIdleKeys() throws InterruptedException {
-    // The day of the month keeps these jobs out of the run.
+    long startNanos = System.nanoTime();
+    importIdleKeys(deployment.getStore().location(), countFleet(settings.idleKeyCount));
+    printLine(
+        "import keys=%d seconds=%.1f",
+        countFleet(settings.idleKeyCount), (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  /** Imports {@code keyCount} keys, each with a monthly job that is not due for days. */
+  public static void importIdleKeys(StoreLocation store, int keyCount) throws InterruptedException {
     int day = (LocalDate.now(ZoneOffset.UTC).getDayOfMonth() + 13) % 28 + 1;
     JobDefinition job =
         JobDefinition.newBuilder()
@@ -110,12 +119,11 @@ public final class IdleKeyBenchmark {
             .setTimezone("UTC")
             .setInvoice(INVOICE)
             .build();
-    long startNanos = System.nanoTime();
-    try (StoreWriter writer =
-        StoreWriter.open(
-            deployment.getStore().location(), KeyTasks.createAccessSettings(CONCURRENCY))) {
-      runForEachKey(
-          settings.idleKeyCount,
+    try (StoreWriter writer = StoreWriter.open(store, KeyTasks.createAccessSettings(CONCURRENCY))) {
+      KeyTasks.runForEachKey(
+          new KeySpace(keyCount, 0, 1),
+          CONCURRENCY,
+          line -> {},
           index ->
               writer.importKey(
                   "imported-" + index,
@@ -124,9 +132,6 @@ public final class IdleKeyBenchmark {
                     transaction.setPaused(false);
                   }));
     }
-    printLine(
-        "import keys=%d seconds=%.1f",
-        countFleet(settings.idleKeyCount), (System.nanoTime() - startNanos) / 1e9);
   }
 
   /** Returns whether all writes were saved, and all totals and invoices are right. */
