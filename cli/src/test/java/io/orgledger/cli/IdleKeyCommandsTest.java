@@ -107,6 +107,25 @@ class IdleKeyCommandsTest {
   }
 
   @Test
+  void wakesIdleKeyWhoseIndexHeadIsLost() throws Exception {
+    importKey("acme", Duration.ofDays(30));
+    deployment.startReplica();
+    waitUntil(() -> !readBucket().containsKey(ObjectNames.getDueMarkerName("acme")));
+    assertThat(deployment.getMetric("held_keys")).isZero();
+    deployment.stopReplica();
+    Map<String, ByteString> objects = readBucket();
+    assertThat(objects.remove(ObjectNames.getHeadName(DueIndex.getIndexKey("acme")))).isNotNull();
+    deployment.close();
+    deployment = new TestDeployment(directory.resolve("second"));
+    GoldenFleetTest.putObjects(deployment, objects);
+
+    deployment.startReplica();
+
+    waitUntil(() -> deployment.getMetric("held_keys") == 1);
+    waitUntil(() -> deployment.getMetric("problems{kind=\"due_index\"}") == 1);
+  }
+
+  @Test
   void refusesImportOfIndexKey() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> importKey(DueIndex.getIndexKey("acme"), Duration.ZERO))

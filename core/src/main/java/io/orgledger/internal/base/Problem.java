@@ -37,6 +37,8 @@ public record Problem(Kind kind, @Nullable String key, String description) {
     ZONAL_BUCKET,
     /** The archive of the change history cannot be written or maintained. */
     HISTORY,
+    /** A partition of the due index is damaged, so its keys stay held. */
+    DUE_INDEX,
     PAUSED_IMPORTS;
 
     public String getLabel() {

@@ -295,8 +295,11 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
                   replica,
                   engine::getView);
           pausedImports.pollMarkers(markers);
-          new DueImportMonitor(markers, new DueIndexClient(adapters.scheduler(), engine::submit))
-              .pollMarkers();
+          var dueIndex = new DueIndexClient(adapters.scheduler(), engine::submit);
+          new DueImportMonitor(markers, dueIndex).pollMarkers();
+          var indexMonitor = new DueIndexMonitor(markers, dueIndex);
+          metrics.getProblems().setSource("due index", indexMonitor::listProblems);
+          indexMonitor.schedulePoll();
           new MarkerBackfillRunner(markers, new StoreWorkers(List.of(storeWorker), () -> {}))
               .waitForFeatureLevel();
           if (!adapters.hasImportMarkers()) {

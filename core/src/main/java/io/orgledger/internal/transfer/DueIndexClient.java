@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.due.DuePartition;
@@ -59,6 +60,17 @@ public final class DueIndexClient {
         createRequest(indexKey, Request.Kind.KIND_QUERY, DuePartition.QUERY_OPERATION, query),
         TIMEOUT_NANOS,
         response -> scheduler.execute(() -> callback.accept(decodeResult(response))));
+  }
+
+  /** Reports whether a read of the partition's first entry finds its stored state unusable. */
+  public void checkDamaged(String indexKey, Consumer<Boolean> callback) {
+    DueQuery query = DueQuery.newBuilder().setUntilMillis(Long.MAX_VALUE).setLimit(1).build();
+    submitter.submit(
+        createRequest(indexKey, Request.Kind.KIND_QUERY, DuePartition.QUERY_OPERATION, query),
+        TIMEOUT_NANOS,
+        response ->
+            scheduler.execute(
+                () -> callback.accept(response.getErrorCode().equals(ErrorCodes.CORRUPT_STATE))));
   }
 
   private static @Nullable DueQueryResult decodeResult(Response response) {
