@@ -4,9 +4,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.orgledger.json.JsonParsers;
 import io.orgledger.json.JsonSyntax;
-import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.Problem;
+import io.orgledger.server.json.ParsedEvent.InvalidEvent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,18 +31,6 @@ public final class EventBatchParser {
       List.of("specversion", "id", "source", "subject", "type", "time");
 
   private static final String ENVELOPE_SHAPE = "the body must be one object {\"events\": [...]}";
-
-  /** One element of the batch. {@code id} and {@code org} are echoed in its result. */
-  public sealed interface ParsedEvent {
-    @Nullable String id();
-
-    @Nullable String org();
-  }
-
-  public record ValidEvent(String id, String org, UsageEvent event) implements ParsedEvent {}
-
-  public record InvalidEvent(@Nullable String id, @Nullable String org, String reason)
-      implements ParsedEvent {}
 
   /** {@code events} is empty only for an empty array outside an envelope. */
   public record ParsedBatch(List<ParsedEvent> events, boolean hasEnvelope) {}

@@ -5,7 +5,6 @@ import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.history.UsageWindows;
 import io.orgledger.ledger.usage.UsageReport;
 import io.orgledger.ledger.value.Decimals;
-import io.orgledger.server.json.EventBatchParser.ParsedEvent;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

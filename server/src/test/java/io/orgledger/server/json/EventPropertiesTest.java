@@ -23,7 +23,7 @@ class EventPropertiesTest {
     String body =
         "{\"events\": [{\"id\": \"e1\", \"org\": \"acme\", \"properties\": %s, \"meter\": \"calls\", \"quantity\": 1, \"timestamp\": \"2027-01-07T10:00:00Z\"}]}"
             .formatted(properties);
-    return ((EventBatchParser.ValidEvent)
+    return ((ParsedEvent.ValidEvent)
             EventBatchParser.parseBatch(body.getBytes(charset)).events().get(0))
         .event();
   }
