@@ -28,7 +28,7 @@ From reading the code, and from the counts of those runs.
 | --- | --- | --- |
 | Connections | Opens one to each peer: 999 | Bounded by the fleet, and idle ones carry nothing |
 | Pings and gossip | 8 overlay peers | Advertisements changed at any time, 20 times a second in the overload. They now change together |
-| Peer messages, Java client | 145 a second at 100, 153 at 400, 155 at 1,000 | Constant |
+| Peer messages, Java client | About 150 a second at all three sizes | Constant |
 | Statuses of stream writers | A writer sends at most 200 a second, and a member gets 11 a second from 55 writers | Bounded |
 | The search for a writer | Asked 48 members in one order | With over 48 streams those could all be full. Fixed |
 | Ingest of the history, on 16 replicas | 80 GETs a second at 400, 200 at 1,000, and 400 at a million writes a second, plus one for each log and step | **Could not keep up from about 1,000 logs.** Fixed, see below |
