@@ -47,4 +47,5 @@ One key with 9,300 writes/s among 100 replicas, on a machine of 0.86 times the m
 
 - With the simulator's 50 µs for each forwarded write, a key with 9,300 writes/s exceeds a machine of 1.3 times the median cost, and stays there. Its writes wait for seconds or are refused.
   Callers that retry after 50 ms then raised the median core of 50 replicas from 48 to 91%. That cost is an estimate: real replicas on a fast machine needed under 12 µs in batches.
+- Among 40 replicas, a step to 9,000 writes/s on one key recovers in 4 s with or without these changes. Its first 2 s have a p99 of 1.7 s against 1.3 s, and the later ones 132 to 149 ms against 160.
 - Wrong guess: that the weights' transient explained the GETs. Most were reads of stream segments, for the logs of saturated holders.

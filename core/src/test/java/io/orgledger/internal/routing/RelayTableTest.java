@@ -3,7 +3,10 @@ package io.orgledger.internal.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.ManualScheduler;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
 import io.orgledger.internal.placement.LoadClass;
@@ -11,10 +14,13 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Forward;
 import io.orgledger.internal.proto.Request;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,11 +80,54 @@ class RelayTableTest {
     assertThat(relays.getRoundTripNanos(getKeyHash(0))).isLessThan(Duration.ofMillis(5).toNanos());
   }
 
+  @Test
+  void resendsHotKeyOnlyAfterTwiceItsRoundTrip() {
+    recordAnswers(Duration.ofSeconds(2));
+    var pending = new PendingCalls(new MemoryBudget(32 << 20));
+    Map<String, Long> resendMillisByKey = new HashMap<>();
+    var sweeper =
+        new CallSweeper(
+            scheduler,
+            createMembership(),
+            pending,
+            /* responder= */ null,
+            new PeerOutbox(scheduler, (logId, message) -> {}),
+            relays,
+            call -> resendMillisByKey.putIfAbsent(call.getKey(), scheduler.getWallMillis()),
+            new Metrics());
+    for (String key : List.of("hot-0", "cold")) {
+      Call call = createCall(key);
+      call.location = Call.Location.FORWARDED;
+      call.attempt = 1;
+      assertThat(pending.tryAdd(call)).isTrue();
+      sweeper.watchDeadline(call);
+      sweeper.watchForward(call);
+    }
+
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(resendMillisByKey).isEqualTo(Map.of("cold", 1550L, "hot-0", 5550L));
+  }
+
+  /** Suspects nobody, and is not cut off. */
+  private Membership createMembership() {
+    return (Membership)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Membership.class},
+            (proxy, method, arguments) ->
+                method.getReturnType() == View.class ? new View(members) : false);
+  }
+
+  private static Call createCall(String key) {
+    Request request = Request.newBuilder().setKey(key).build();
+    long timeoutNanos = Duration.ofMinutes(1).toNanos();
+    return new Call(request, 0, timeoutNanos, null, 0, Forward.getDefaultInstance());
+  }
+
   private void recordAnswers(Duration delay) {
-    Request request = Request.newBuilder().setKey("hot-0").build();
     for (int count = 0; count < 200; count++) {
-      var call = new Call(request, 0, 0, null, 0, Forward.getDefaultInstance());
-      relays.recordAnswer(call, /* serviceNanos= */ 0, delay.toNanos());
+      relays.recordAnswer(createCall("hot-0"), /* serviceNanos= */ 0, delay.toNanos());
     }
   }
 

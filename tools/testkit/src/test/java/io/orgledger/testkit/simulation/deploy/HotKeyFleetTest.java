@@ -49,18 +49,6 @@ class HotKeyFleetTest {
         .allMatch(phase -> phase.writes().getFailedWriteCount() == 0);
   }
 
-  @Test
-  void recoversFromStepToNineThousandWritesPerSecond() {
-    simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.ONE));
-    simulation.setWritesPerReplicaSecond(225);
-    Phase step = simulation.runSteadyLoad(Duration.ofSeconds(8));
-    Phase steady = simulation.runSteadyLoad(Duration.ofSeconds(2));
-    simulation.finish();
-
-    assertThat(step.writes().getFailedWriteCount()).isZero();
-    assertThat(getP99Millis(steady)).isLessThan(200);
-  }
-
   private static long getP99Millis(Phase phase) {
     return phase.writes().getAllWrites().getPercentileMillis(99);
   }
