@@ -128,7 +128,7 @@ final class ClassArchiveCommand implements Callable<Integer> {
     List<String> arguments = new ArrayList<>(List.of("replica", "--name", name));
     arguments.addAll(List.of("--store", "s3://" + BUCKET, "--endpoint", endpoint.toString()));
     arguments.addAll(List.of("--listen", peerAddress, "--http", url.getAuthority()));
-    arguments.addAll(List.of("--standby-ms", "0"));
+    arguments.addAll(List.of("--standby-ms", "0", "--engines", "2"));
     PrintWriter err = spec.commandLine().getErr();
     new Thread(() -> Main.execute(arguments, Map.of(), err, err)).start();
     return url;

@@ -11,6 +11,12 @@ import picocli.CommandLine.Option;
 
 /** The flags of a replica's identity, ports and credentials, for use as a {@code @Mixin}. */
 final class ReplicaOptions {
+  /** The first engine's thread and one network thread carry the peer messages of all. */
+  private static final int MAX_DEFAULT_ENGINE_COUNT = 8;
+
+  private static final int CORES_PER_ENGINE = 2;
+  private static final double HEAP_BYTES_PER_ENGINE = 1 << 30;
+
   @Option(
       names = "--name",
       required = true,
@@ -46,14 +52,18 @@ final class ReplicaOptions {
   @Option(
       names = "--http-threads",
       paramLabel = "N",
-      description = "Event loops for HTTP. Default: a quarter of the cores, from 1 to 4.")
-  int httpThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+      description =
+          "Event loops for HTTP. Default: a quarter of the cores up to 4, and at least one for each engine.")
+  @Nullable Integer httpThreadCount;
 
   @Option(
       names = "--engines",
       paramLabel = "N",
-      description = "Threads that serve keys, each with a log and a share of the heap. Default: 1.")
-  int engineCount = 1;
+      description =
+          "Threads that serve keys, from 1 to 16, each with a log and a share of the heap. Default: one for every two cores and 1 GB of heap, up to 8.")
+  int engineCount =
+      computeEngineCount(
+          Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
 
   @Option(
       names = "--http-idle-timeout",
@@ -201,6 +211,15 @@ final class ReplicaOptions {
       description = "For fault tests: delay membership news by a random time up to this.")
   long maxViewDelayMillis;
 
+  /**
+   * The heap bounds the count too, since a replica without a CPU limit sees all cores of its host.
+   */
+  static int computeEngineCount(int coreCount, long heapBytes) {
+    long count =
+        Math.min(coreCount / CORES_PER_ENGINE, Math.round(heapBytes / HEAP_BYTES_PER_ENGINE));
+    return (int) Math.max(1, Math.min(MAX_DEFAULT_ENGINE_COUNT, count));
+  }
+
   ReplicaBuilder newReplicaBuilder() {
     ReplicaBuilder builder =
         Replica.newBuilder()
@@ -267,7 +286,9 @@ final class ReplicaOptions {
         adminToken,
         certificateChain,
         privateKey,
-        httpThreadCount,
+        httpThreadCount != null
+            ? httpThreadCount
+            : Math.max(engineCount, Math.min(4, Runtime.getRuntime().availableProcessors() / 4)),
         Duration.ofSeconds(httpIdleTimeoutSeconds),
         metricsToken,
         tokensFile);
