@@ -3,6 +3,7 @@ package io.orgledger.cli.tools;
 import io.orgledger.cli.Flags;
 import io.orgledger.emulator.admin.ServiceLimits;
 import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.testkit.simulation.deploy.Deploy;
 import io.orgledger.testkit.simulation.deploy.FleetSettings;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation;
@@ -124,6 +125,13 @@ final class DeploySimulationOptions {
   boolean historyDisabled;
 
   @Option(
+      names = "--engines",
+      defaultValue = "1",
+      paramLabel = "N",
+      description = "The engines of each replica, which share its core. Default: ${DEFAULT-VALUE}.")
+  int engineCount;
+
+  @Option(
       names = "--zonal",
       description = "Spread the replicas over three zones, each with an s3-express zonal bucket.")
   boolean zonalEnabled;
@@ -149,10 +157,12 @@ final class DeploySimulationOptions {
                     writesPerReplicaSecond,
                     maxViewDelay,
                     /* commitStreamEnabled= */ !rootsOnly,
-                    historyDisabled ? HistorySettings.DISABLED : HistorySettings.DEFAULT));
+                    historyDisabled ? HistorySettings.DISABLED : HistorySettings.DEFAULT,
+                    engineCount));
     int restarts =
         restartCount != null ? restartCount : Math.min(DEFAULT_RESTART_COUNT, replicaCount);
     Flags.checkUsage(spec, restarts >= 0, "--restarts must not be negative, got " + restarts);
+    Flags.checkRange(spec, "--engines", 1, LogIds.MAX_ENGINE_COUNT);
     Flags.checkUsage(spec, cpuScale > 0, "--cpu-scale must be positive, got " + cpuScale);
     Flags.checkUsage(spec, !zonalEnabled || !rootsOnly, "--zonal excludes --roots-only");
     for (FleetSimulation.Fault fault : faults) {

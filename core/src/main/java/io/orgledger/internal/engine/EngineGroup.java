@@ -11,6 +11,9 @@ import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.StoreClient;
+import io.orgledger.internal.stream.SlotScan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -165,6 +168,23 @@ final class EngineGroup {
           engine.onMessagesLost(logId);
           secondaryIds.forEach(engine::onMessagesLost);
         });
+  }
+
+  /** See {@link StreamService#fenceAttachment}. An own engine that runs has its batches itself. */
+  void fenceAttachment(Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
+    for (SecondaryEngine secondary : secondaries) {
+      if (secondary.isResponsiveWriterOf(root.getLogId())) {
+        secondary.stopLog(
+            root.getLogId(),
+            batches -> {
+              if (store.isActive()) {
+                callback.onBatches().accept(batches);
+              }
+            });
+        return;
+      }
+    }
+    primary.getStreams().fenceAttachment(root, store, isUrgent, callback);
   }
 
   boolean hasReceivedRequest() {

@@ -338,7 +338,7 @@ public final class ReplicaNode implements ReplicaProtocol {
     @Override
     public void fenceAttachment(
         Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
-      primary.getStreams().fenceAttachment(root, store, isUrgent, callback);
+      engines.fenceAttachment(root, store, isUrgent, callback);
     }
 
     @Override

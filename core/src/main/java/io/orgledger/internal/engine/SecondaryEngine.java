@@ -1,5 +1,6 @@
 package io.orgledger.internal.engine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,7 +12,9 @@ import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.StreamBatch;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -46,6 +49,9 @@ final class SecondaryEngine implements EngineHandle {
 
   /** Written by the node before each task, so that a message never overtakes its sender's state. */
   private volatile View latestView = View.EMPTY;
+
+  /** Replaced by the node, and never changed. */
+  private volatile Set<Long> sharedSuspectIds = Set.of();
 
   // Confined to the node's thread.
   private long latestLogId;
@@ -128,8 +134,28 @@ final class SecondaryEngine implements EngineHandle {
     toEngine.postMessage(message, () -> engine.onMessage(senderLogId, message));
   }
 
+  /**
+   * Returns whether {@code logId} is the latest log, and the engine has answered its last poll in
+   * time.
+   */
+  boolean isResponsiveWriterOf(long logId) {
+    return logId == latestLogId && missedPollCount == 0;
+  }
+
+  /**
+   * Passes the result of {@link StreamService#stopOwnLog} for the latest log to {@code callback}.
+   */
+  void stopLog(long logId, Consumer<List<StreamBatch>> callback) {
+    toEngine.post(
+        () -> {
+          List<StreamBatch> batches = requireNonNull(engine.getStreams().stopOwnLog(logId));
+          toNode.post(() -> callback.accept(batches));
+        });
+  }
+
   /** Exchanges the copies, and reports the log as failed if the engine's thread is stalled. */
   void pollEngine(Set<Long> suspectedLogIds) {
+    sharedSuspectIds = suspectedLogIds;
     if (isPollPending) {
       if (++missedPollCount >= MAX_MISSED_POLL_COUNT) {
         listener.onLogFailed("the thread of its engine " + index + " is stalled");
@@ -138,7 +164,16 @@ final class SecondaryEngine implements EngineHandle {
     }
     isPollPending = true;
     boolean isCutOff = membership.isCutOff();
-    toEngine.postUrgently(() -> engineSide.answerPoll(isCutOff, suspectedLogIds));
+    toEngine.postUrgently(() -> engineSide.answerPoll(isCutOff));
+  }
+
+  /** The prefetch hints after a kill must not wait for the next poll. */
+  private void shareSuspicion(long logId) {
+    if (!sharedSuspectIds.contains(logId) && membership.isSuspected(logId)) {
+      Set<Long> extended = new HashSet<>(sharedSuspectIds);
+      extended.add(logId);
+      sharedSuspectIds = extended;
+    }
   }
 
   private void finishPoll(Status newStatus, long[] heldKeyHashes) {
@@ -155,13 +190,13 @@ final class SecondaryEngine implements EngineHandle {
     private View view = View.EMPTY;
     private long logId;
     private boolean isCutOff;
-    private Set<Long> suspectedLogIds = Set.of();
+
     private long[] heldKeyHashes = new long[CpuCache.GROUP_SIZE];
     private int heldRequestCount;
 
-    void answerPoll(boolean isProcessCutOff, Set<Long> newSuspectedLogIds) {
+    void answerPoll(boolean isProcessCutOff) {
       isCutOff = isProcessCutOff;
-      suspectedLogIds = newSuspectedLogIds;
+
       var current =
           new Status(
               engine.findFailedCommit(),
@@ -204,6 +239,7 @@ final class SecondaryEngine implements EngineHandle {
           () -> {
             if (senderLogId == latestLogId) {
               membership.send(targetLogId, sent);
+              shareSuspicion(targetLogId);
             } else {
               // The receiver would take it for a message of the next log.
               runTask(current -> current.onMessagesLost(targetLogId));
@@ -218,7 +254,7 @@ final class SecondaryEngine implements EngineHandle {
 
     @Override
     public boolean isSuspected(long otherLogId) {
-      return !suspectedLogIds.isEmpty() && suspectedLogIds.contains(otherLogId);
+      return sharedSuspectIds.contains(otherLogId);
     }
 
     @Override

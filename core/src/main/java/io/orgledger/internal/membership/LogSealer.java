@@ -160,7 +160,7 @@ final class LogSealer {
       StoreClient client =
           storeClient.createScopedClient(
               () ->
-                  (fence.isSealed() || isNeeded.getAsBoolean())
+                  (fence.allowsSecondarySeals() || isNeeded.getAsBoolean())
                       && table.isLive(table.resolveLogId(secondaryId)));
       readRoot(
           secondaryId,
@@ -171,14 +171,14 @@ final class LogSealer {
   }
 
   /**
-   * Fences a secondary log beside its primary one, but seals it only afterwards: the primary's put
-   * is the last test of whether the replica runs.
+   * Fences a secondary log beside its primary one. That of a silent replica is sealed only after
+   * the primary, whose put is the last test of whether the replica runs.
    */
   private void prepareSecondarySeal(
       long logId, RootStatus status, StoreClient client, boolean isUrgent, RootFence primaryFence) {
     if (status instanceof Open open) {
       RootFence fence = startFence(open, client, isUrgent);
-      primaryFence.runAfterSeal(
+      primaryFence.addSecondarySeal(
           () ->
               finishSeal(
                   logId,
@@ -200,6 +200,9 @@ final class LogSealer {
 
   /** Like {@link #sealIfUnchanged}, for the root of a {@code fence} that has started. */
   void finishSeal(long logId, RootFence fence, Reason reason, Consumer<RootStatus> callback) {
+    if (reason == Reason.REFUSED) {
+      fence.allowSecondarySeals();
+    }
     fence.awaitResult(
         new SlotScan.Callback(
             batches -> putSeal(logId, fence, batches, reason, callback),
@@ -224,7 +227,7 @@ final class LogSealer {
                 return;
               }
               getSealCounter(reason).add(LogIds.isPrimary(logId) ? 1 : 0);
-              fence.reportSeal();
+              fence.allowSecondarySeals();
               table.advanceState(logId, Member.State.SEALED);
 
               Member member = requireNonNull(table.findMember(logId));

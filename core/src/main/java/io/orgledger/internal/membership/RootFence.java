@@ -16,8 +16,8 @@ final class RootFence {
 
   private @Nullable Consumer<SlotScan.Callback> result;
   private SlotScan.@Nullable Callback receiver;
-  private final List<Runnable> sealCallbacks = new ArrayList<>();
-  private boolean sealed;
+  private final List<Runnable> secondarySeals = new ArrayList<>();
+  private boolean allowsSecondarySeals;
 
   RootFence(StoredRoot root) {
     this.root = root;
@@ -36,22 +36,24 @@ final class RootFence {
     deliverResult();
   }
 
-  /** Runs {@code callback} once a put with this fence has sealed the root, at once if it has. */
-  void runAfterSeal(Runnable callback) {
-    if (sealed) {
-      callback.run();
+  /** Runs {@code seal}, that of a secondary log of this root's replica, once it is allowed. */
+  void addSecondarySeal(Runnable seal) {
+    if (allowsSecondarySeals) {
+      seal.run();
     } else {
-      sealCallbacks.add(callback);
+      secondarySeals.add(seal);
     }
   }
 
-  void reportSeal() {
-    sealed = true;
-    sealCallbacks.forEach(Runnable::run);
+  /** Idempotent. */
+  void allowSecondarySeals() {
+    allowsSecondarySeals = true;
+    secondarySeals.forEach(Runnable::run);
+    secondarySeals.clear();
   }
 
-  boolean isSealed() {
-    return sealed;
+  boolean allowsSecondarySeals() {
+    return allowsSecondarySeals;
   }
 
   private void setResult(Consumer<SlotScan.Callback> newResult) {

@@ -99,8 +99,9 @@ public final class StreamService {
    */
   public void fenceAttachment(
       Root root, StoreClient store, boolean isUrgent, SlotScan.Callback callback) {
-    if (sender != null && root.getLogId() == latestLogId) {
-      callback.onBatches().accept(sender.stopSending());
+    List<StreamBatch> sentBatches = stopOwnLog(root.getLogId());
+    if (sentBatches != null) {
+      callback.onBatches().accept(sentBatches);
       return;
     }
     long writerLogId = root.getAttachment().getWriterLogId();
@@ -116,6 +117,13 @@ public final class StreamService {
         root,
         scheduler.getNanos() + CLOSE_TIMEOUT_NANOS,
         () -> fenceSlots(root, store, isUrgent, callback));
+  }
+
+  /**
+   * Returns the batches that a self-seal must include; null unless {@code logId} is the latest log.
+   */
+  public @Nullable List<StreamBatch> stopOwnLog(long logId) {
+    return sender != null && logId == latestLogId ? sender.stopSending() : null;
   }
 
   private void fenceSlots(

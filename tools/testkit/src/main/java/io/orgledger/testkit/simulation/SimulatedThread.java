@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedThread implements Scheduler {
   private final SimulatedProcess process;
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final DoubleSupplier cpuLoad;
   private int stallCount;
 
   public SimulatedThread(SimulatedProcess process) {
     this.process = process;
+    cpuLoad = process.createProcessLoadSampler();
   }
 
   /** Returns a client of the process's store whose callbacks run on this thread. */
@@ -66,6 +69,11 @@ public final class SimulatedThread implements Scheduler {
   @Override
   public RandomGenerator getRandom() {
     return process.getRandom();
+  }
+
+  @Override
+  public double sampleCpuLoad() {
+    return cpuLoad.getAsDouble();
   }
 
   @Override

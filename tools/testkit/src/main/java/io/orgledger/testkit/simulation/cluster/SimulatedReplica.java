@@ -62,13 +62,23 @@ public final class SimulatedReplica {
       SimulatedProcess process,
       ClusterSettings settings,
       Application application) {
+    this(world, name, process, settings, /* engineCount= */ 1, application);
+  }
+
+  public SimulatedReplica(
+      SimulatedWorld world,
+      String name,
+      SimulatedProcess process,
+      ClusterSettings settings,
+      int engineCount,
+      Application application) {
     this(
         world,
         name,
         process,
         settings,
         SimulatedRelease.HOLDING,
-        /* engineCount= */ 1,
+        engineCount,
         interceptor -> application);
   }
 

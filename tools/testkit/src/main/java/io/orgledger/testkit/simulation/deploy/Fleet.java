@@ -34,6 +34,7 @@ final class Fleet {
 
   private final SimulatedWorld world;
   private final ClusterSettings settings;
+  private final int engineCount;
   private final @Nullable FleetZones zones;
   private final RandomGenerator machineRandom;
   private final List<SimulatedReplica> allReplicas = new ArrayList<>();
@@ -51,6 +52,7 @@ final class Fleet {
       @Nullable FleetZones zones,
       RandomGenerator machineRandom) {
     this.zones = zones;
+    engineCount = fleetSettings.engineCount();
     this.world = world;
     this.machineRandom = machineRandom;
     EngineSettings engine = ClusterSettings.DEFAULT.engine();
@@ -85,7 +87,7 @@ final class Fleet {
             ? settings
             : settings.withStream(StreamSettings.forZone("zone-" + zones.getZone(name)));
     SimulatedReplica replica =
-        new SimulatedReplica(world, name, process, zoneSettings, Counters.APPLICATION);
+        new SimulatedReplica(world, name, process, zoneSettings, engineCount, Counters.APPLICATION);
     replica.setAcquisitionListener(
         key -> world.schedule(0, () -> recordMove(KeyNames.parseIndex(key), replica)));
     allReplicas.add(replica);

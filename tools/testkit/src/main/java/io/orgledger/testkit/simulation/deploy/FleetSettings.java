@@ -8,6 +8,7 @@ import java.time.Duration;
  *
  * @param maxViewDelay bound of the random time by which a replica learns of each change late
  * @param commitStreamEnabled false to compare with a fleet in which no log attaches
+ * @param engineCount of each replica, whose engines share its one core
  */
 public record FleetSettings(
     int replicaCount,
@@ -15,7 +16,8 @@ public record FleetSettings(
     int writesPerReplicaSecond,
     Duration maxViewDelay,
     boolean commitStreamEnabled,
-    HistorySettings history) {
+    HistorySettings history,
+    int engineCount) {
   public static final int REFERENCE_KEYS_PER_REPLICA = 5000;
   public static final int REFERENCE_WRITES_PER_REPLICA_SECOND = 375;
 
@@ -32,6 +34,24 @@ public record FleetSettings(
           "expected at least 2 replicas, 1 to %d keys in total and a positive write rate, got %d replicas with %d keys and %d writes/s each"
               .formatted(MAX_KEY_COUNT, replicaCount, keysPerReplica, writesPerReplicaSecond));
     }
+  }
+
+  /** Creates the settings of a fleet with one engine in each replica. */
+  public FleetSettings(
+      int replicaCount,
+      int keysPerReplica,
+      int writesPerReplicaSecond,
+      Duration maxViewDelay,
+      boolean commitStreamEnabled,
+      HistorySettings history) {
+    this(
+        replicaCount,
+        keysPerReplica,
+        writesPerReplicaSecond,
+        maxViewDelay,
+        commitStreamEnabled,
+        history,
+        1);
   }
 
   /** Creates the settings of a fleet without a change history. */

@@ -82,7 +82,7 @@ class SeveralEnginesScenarioTest {
   }
 
   @Test
-  void sealsSecondaryLogsWithinOnePutOfPrimaryAfterCrash() {
+  void sealsSecondaryLogsBesidePrimaryAfterCrash() {
     SimulatedReplica a = startReplica("a", 4);
     SimulatedReplica b = startReplica("b", 2);
     saveToAllKeys(b);
@@ -107,6 +107,28 @@ class SeveralEnginesScenarioTest {
 
     saveToAllKeys(b);
     waitForGarbageCollection();
+  }
+
+  @Test
+  void sealsOwnLogsWithoutTombstones() {
+    SimulatedReplica a = startReplica("a", 3);
+    saveToAllKeys(a);
+    SimulatedReplica b = startReplica("b", 3);
+    List<Long> joinerLogIds = b.getLogIds();
+    for (int round = 0; round < 10; round++) {
+      saveToAllKeys(b);
+    }
+    assertThat(joinerLogIds)
+        .allMatch(
+            logId ->
+                scenario.audit.getRoot(logId).getAttachment().getWriterLogId() == a.getLogId());
+
+    scenario.world.getNetwork().partition(List.of("a"), List.of("b"));
+    b.abandonLog();
+    scenario.world.runFor(Duration.ofMillis(250));
+
+    assertThat(joinerLogIds).noneMatch(this::isOpen);
+    assertThat(b.getMetric("stream_tombstone_fences_total")).isZero();
   }
 
   @ParameterizedTest
