@@ -12,12 +12,14 @@ import io.orgledger.internal.proto.ReservingGrant;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.StateStore;
+import io.orgledger.internal.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The successor's side of a planned handoff. It warms its cache for a batch of proposed keys while
@@ -38,6 +40,7 @@ final class HandoffReceiver {
   private final PeerOutbox outbox;
   private final LogWriter log;
   private final ReservationTokens tokens;
+  private final Supplier<FeatureLevel> featureLevel;
   private final Consumer<String> onKeyGranted;
   private final Map<String, Batch> queuedBatchesByKey = new HashMap<>();
   private final Map<String, Batch> grantedBatchesByKey = new HashMap<>();
@@ -65,6 +68,7 @@ final class HandoffReceiver {
       PeerOutbox outbox,
       LogWriter log,
       ReservationTokens tokens,
+      Supplier<FeatureLevel> featureLevel,
       Consumer<String> onKeyGranted) {
     this.scheduler = scheduler;
     this.transfers = transfers;
@@ -74,6 +78,7 @@ final class HandoffReceiver {
     this.outbox = outbox;
     this.log = log;
     this.tokens = tokens;
+    this.featureLevel = featureLevel;
     this.onKeyGranted = onKeyGranted;
   }
 
@@ -161,12 +166,14 @@ final class HandoffReceiver {
     }
   }
 
-  /** On the regional bucket a reserved round gains nothing, since a commit is as slow as a put. */
   private void sendGrant(long holderLogId, String key) {
     OwnershipMessage.Builder message = outbox.getMessage(holderLogId, key.length());
-    if (log.isOnZonalStream()) {
+    if (featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3)) {
       message.addReservingGrants(
-          ReservingGrant.newBuilder().setKey(key).setToken(tokens.issueToken(key)));
+          ReservingGrant.newBuilder()
+              .setKey(key)
+              .setToken(tokens.issueToken(key))
+              .setIsZonal(log.isOnZonalStream()));
     } else {
       message.addGrants(key);
     }

@@ -15,6 +15,7 @@ import io.orgledger.internal.placement.Placement;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Proposal;
+import io.orgledger.internal.proto.ReservingGrant;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The holder's side of a planned handoff. It proposes the keys that its view places elsewhere, in
  * batches, and serves each until its successor grants it. Then it commits the release and sends the
- * state, so the successor needs one head put and no read. For a successor on a zonal stream, the
- * holder makes that put before the release.
+ * state, so the successor needs one head put and no read. For a successor on a zonal stream, and
+ * for a large head, the holder makes that put before the release.
  */
 final class HandoffSender {
   /**
@@ -57,6 +58,12 @@ final class HandoffSender {
 
   /** The rest of a drain's timeout is for lost messages, and successors that fail. */
   private static final double DRAIN_TIMEOUT_FRACTION = 0.7;
+
+  /**
+   * The put of such a head is slower than a regional commit, and its key is usually hot
+   * (journal/decisions/ownership/reserved-rounds.md).
+   */
+  private static final int LARGE_HEAD_BYTES = 32 << 10;
 
   private final Scheduler scheduler;
   private final TransferScheduler transfers;
@@ -300,21 +307,31 @@ final class HandoffSender {
         () -> sendProposal(batch, retryCount + 1));
   }
 
-  /** {@code token} is 0 unless the sender asks for a reserved round. */
-  void receiveGrant(long senderLogId, String key, long token) {
+  /** {@code grant} is null if the sender accepts no reserved round. */
+  void receiveGrant(long senderLogId, String key, @Nullable ReservingGrant grant) {
     Move move = moves.get(key);
     if (move == null || move.successorLogId != senderLogId) {
       return;
     }
     removeMove(move);
-    // A reservation costs this replica the head put, which a drain otherwise spreads over the
-    // fleet.
-    if (token == 0 || transfers.isForcedByDeadline()) {
+    if (grant == null || !shouldReserveRound(move.held, grant)) {
       keys.releaseKey(move.held, () -> sendKey(move.held, senderLogId, null));
     } else {
       keys.reserveAndReleaseKey(
-          move.held, senderLogId, token, reserved -> sendKey(move.held, senderLogId, reserved));
+          move.held,
+          senderLogId,
+          grant.getToken(),
+          reserved -> sendKey(move.held, senderLogId, reserved));
     }
+  }
+
+  /**
+   * A reservation costs this replica the head put, which a drain otherwise spreads over the fleet.
+   */
+  private boolean shouldReserveRound(HeldKey held, ReservingGrant grant) {
+    KeyState state = held.getListing().getState();
+    return (grant.getIsZonal() && !transfers.isForcedByDeadline())
+        || (state != null && state.getBufferBytes() >= LARGE_HEAD_BYTES);
   }
 
   private void sendKey(HeldKey held, long successorLogId, @Nullable StoredHead reserved) {

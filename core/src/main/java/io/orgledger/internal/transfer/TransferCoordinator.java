@@ -117,6 +117,7 @@ public final class TransferCoordinator implements LocalKeys {
             outbox,
             log,
             tokens,
+            store::getFeatureLevel,
             this::onKeyGranted);
     join = new Join(transfers, placement, receiver, outbox);
     var closer = new RoundCloser(scheduler, keys, releasedRounds, sender, heads);
@@ -322,10 +323,10 @@ public final class TransferCoordinator implements LocalKeys {
     if (message.getProposalsRequested()) {
       sender.receiveProposalRequest(senderLogId);
     }
-    message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key, /* token= */ 0));
+    message.getGrantsList().forEach(key -> sender.receiveGrant(senderLogId, key, null));
     message
         .getReservingGrantsList()
-        .forEach(grant -> sender.receiveGrant(senderLogId, grant.getKey(), grant.getToken()));
+        .forEach(grant -> sender.receiveGrant(senderLogId, grant.getKey(), grant));
     takeovers.receiveAnswers(senderLogId, message.getAnswersList());
     message.getPrefetchHintsList().forEach(this::receivePrefetchHint);
     for (Acquired acquired : message.getAcquiredList()) {
