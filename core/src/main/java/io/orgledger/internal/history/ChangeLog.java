@@ -182,7 +182,8 @@ public final class ChangeLog {
     clock.advanceTo(time);
   }
 
-  private long getPendingBytes() {
+  /** Returns the heap of the records that are not archived. */
+  public long getPendingBytes() {
     return memory.getUsedBytes() + openChunk.records.getLength();
   }
 

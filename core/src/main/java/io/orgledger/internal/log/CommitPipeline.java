@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ final class CommitPipeline {
    * link. A whole group falls back at once, and prompt hedges of those roots would fill the link.
    */
   private static final long MIN_STREAMING_HEDGE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Such a root takes at most 10 ms longer than an empty one. */
+  private static final int SMALL_ROOT_BYTES = 64 << 10;
 
   private final Scheduler scheduler;
   private final Lifetime lifetime;
@@ -69,6 +73,24 @@ final class CommitPipeline {
     public void onStateChanged() {
       runSet.setStreaming(isStreaming());
       scheduleRequests();
+    }
+
+    @Override
+    public void shrinkRoot(Runnable onShrunk) {
+      if (runSet.getBatchBytes() + changes.getPendingBytes() < SMALL_ROOT_BYTES) {
+        onShrunk.run();
+        return;
+      }
+      var remainingCount = new AtomicInteger(2);
+      Runnable onStored =
+          () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+              // The callers are in the middle of an upload's completion.
+              scheduler.execute(onShrunk);
+            }
+          };
+      runSet.runAfterSpill(onStored);
+      changes.runAfterArchive(onStored);
     }
   }
 
@@ -202,10 +224,14 @@ final class CommitPipeline {
       long nowNanos = scheduler.getNanos();
       long delayNanos =
           Math.max(
-              nextCommitUrgent ? 0 : getPacingDelayNanos(nowNanos),
+              isRootUrgent() ? 0 : getPacingDelayNanos(nowNanos),
               pacer.getSpillDelayNanos(runSet.getSpillingBytes(), nowNanos));
       rootTimer = scheduler.schedule(delayNanos, this::startRootRequest);
     }
+  }
+
+  private boolean isRootUrgent() {
+    return nextCommitUrgent || (stream.isChangingWriter() && !isCongested());
   }
 
   private long getPacingDelayNanos(long nowNanos) {
@@ -269,7 +295,7 @@ final class CommitPipeline {
         });
     // If the stream is late too, the put waits in a queue that a hedge would join.
     rootWriter.restrictHedges(() -> !stream.isLate());
-    if (nextCommitUrgent) {
+    if (isRootUrgent()) {
       rootWriter.hedgeUnlessCongested();
     }
     nextCommitUrgent = false;

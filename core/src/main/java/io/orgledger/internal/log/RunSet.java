@@ -63,6 +63,7 @@ final class RunSet {
   private final List<Batch> batches = new ArrayList<>();
   private final List<String> pendingDeletions = new ArrayList<>();
 
+  private List<Runnable> spillCallbacks = new ArrayList<>();
   private List<String> replacedRunNames = new ArrayList<>();
   private Segment deferredKeys = new Segment(0);
   private long batchBytes;
@@ -172,6 +173,18 @@ final class RunSet {
     pendingDeletions.addAll(names);
   }
 
+  /** Starts a spill unless one is running, and runs {@code callback} at its end. */
+  void runAfterSpill(Runnable callback) {
+    if (batches.isEmpty()) {
+      callback.run();
+      return;
+    }
+    spillCallbacks.add(callback);
+    if (!spilling) {
+      startSpill();
+    }
+  }
+
   /** Starts the spill and the merge that are due. */
   void startMaintenance() {
     if (!spilling && (batchBytes >= getSpillThresholdBytes() || deferredKeys.getKeyCount() > 0)) {
@@ -251,7 +264,10 @@ final class RunSet {
           batches.subList(0, batchCount).clear();
           batchBytes -= spillingBytes;
           spillingBytes = 0;
+          List<Runnable> callbacks = spillCallbacks;
+          spillCallbacks = new ArrayList<>();
           onSpilled.accept(deferredWrites);
+          callbacks.forEach(Runnable::run);
           startMaintenance();
         });
   }

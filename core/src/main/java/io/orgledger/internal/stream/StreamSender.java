@@ -1,6 +1,7 @@
 package io.orgledger.internal.stream;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -54,6 +55,9 @@ public final class StreamSender {
    */
   private static final long FALLBACK_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+  /** Below the timeout of a {@link WriterSearch} for the reply. */
+  private static final long SHRINK_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
+
   /** Bounds what the writer retains, and a seal adds to the root. A root is due at a quarter. */
   private static final int MAX_RETAINED_BYTES = 2 << 20;
 
@@ -98,6 +102,9 @@ public final class StreamSender {
      * The result of {@link StreamSender#isSending} or {@link StreamSender#isRootDue} has changed.
      */
     void onStateChanged();
+
+    /** Moves the bulk of the next root to other objects, and then runs {@code onShrunk}. */
+    void shrinkRoot(Runnable onShrunk);
   }
 
   private final Lifetime lifetime = new Lifetime();
@@ -194,6 +201,12 @@ public final class StreamSender {
   /** Returns whether new batches go to a stream writer. */
   public boolean isSending() {
     return state == State.ATTACHED || state == State.LATE;
+  }
+
+  /** Returns whether the log has left a working writer, and cannot send to the next one yet. */
+  public boolean isChangingWriter() {
+    return (state == State.GRANTED || state == State.VERIFYING)
+        && previousAttachment.getWriterLogId() != 0;
   }
 
   public boolean isZonal() {
@@ -410,7 +423,27 @@ public final class StreamSender {
         batches.size());
   }
 
+  /**
+   * Writes wait for the root that replaces an attachment, and for the one after it. While the old
+   * writer still serves, a grant therefore waits until those roots are small.
+   */
   void receiveAttachReply(StreamMessage reply) {
+    if (state != State.ATTACHED || !reply.hasAttachment() || isCongested()) {
+      handleAttachReply(reply);
+      return;
+    }
+    var delay = new Lifetime();
+    Runnable handleOnce =
+        delay.bindTask(
+            () -> {
+              delay.close();
+              handleAttachReply(reply);
+            });
+    scheduler.schedule(SHRINK_TIMEOUT_NANOS, handleOnce);
+    listener.shrinkRoot(handleOnce);
+  }
+
+  private void handleAttachReply(StreamMessage reply) {
     if (lifetime.isActive() && planner.acceptReply(reply)) {
       grantCount.increment();
       previousAttachment = attachment;

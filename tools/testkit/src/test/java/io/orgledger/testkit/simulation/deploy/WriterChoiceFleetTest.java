@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.WriterFault;
 import java.time.Duration;
@@ -43,6 +44,27 @@ class WriterChoiceFleetTest {
         .isLessThanOrEqualTo(maxRootsPerReplica);
     simulation.finish();
     assertThat(phase.writes().getOtherKeyWrites().getPercentileMillis(99)).isLessThan(maxP99Millis);
+  }
+
+  /** With full roots that are not hedged, the mean is about 120 ms. */
+  @Test
+  void leavesDrainingWriterWithLittleDelay() {
+    var settings =
+        new FleetSettings(
+            6, 500, 1300, Duration.ZERO, /* commitStreamEnabled= */ true, HistorySettings.DEFAULT);
+    int seedCount = 4;
+    long totalMillis = 0;
+    for (int seed = 1; seed <= seedCount; seed++) {
+      var simulation = new FleetSimulation(seed, settings, 1);
+      simulation.setSlowdown(0.1);
+      simulation.runSteadyLoad(Duration.ofSeconds(2 + seed));
+
+      Phase phase = simulation.runWriterFault(WriterFault.DRAIN);
+      simulation.finish();
+      totalMillis += phase.writes().getOtherKeyWrites().getPercentileMillis(99);
+    }
+
+    assertThat(totalMillis / seedCount).as("mean p99 in ms").isLessThan(102);
   }
 
   @Test
