@@ -130,7 +130,8 @@ class LargeFleetScenarioTest {
     SimulatedReplica draining = replicas.get(0);
     List<String> keys = findKeys(List.of(draining), 800);
     writeKeys(keys);
-    IntSummaryStatistics grantCounts = countItemsPerMessage(OwnershipMessage::getGrantsCount);
+    IntSummaryStatistics grantCounts =
+        countItemsPerMessage(OwnershipMessage::getReservingGrantsCount);
 
     draining.drain(TIMEOUT);
     scenario.waitUntil(() -> keys.stream().noneMatch(draining::holdsKey));

@@ -49,6 +49,23 @@ class HotKeyFleetTest {
         .allMatch(phase -> phase.writes().getFailedWriteCount() == 0);
   }
 
+  @Test
+  void reservesRoundOnlyForKeyWithLargeHead() {
+    simulation.recordMarkersInHeads();
+    simulation.setTraffic(new Traffic(Traffic.Entry.CLIENT, Traffic.Keys.ONE));
+    simulation.setWritesPerReplicaSecond(20);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+    SimulatedReplica holder = findHolder();
+
+    holder.drain(Duration.ofSeconds(10));
+    Phase drain = simulation.runSteadyLoad(Duration.ofSeconds(3));
+    simulation.finish();
+
+    assertThat(drain.moveCount()).isGreaterThan(1);
+    assertThat(simulation.sumMetric("reserved_rounds_total")).isEqualTo(1);
+    assertThat(drain.writes().getFailedWriteCount()).isZero();
+  }
+
   private static long getP99Millis(Phase phase) {
     return phase.writes().getAllWrites().getPercentileMillis(99);
   }
