@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.cli.Flags;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
@@ -88,6 +89,9 @@ public final class ModelCommand implements Callable<Integer> {
   @Option(names = "--checkpoint-seconds", description = "The mean checkpoint period of a key.")
   long checkpointSeconds = NANOSECONDS.toSeconds(OWNERSHIP.checkpointPeriodNanos());
 
+  @Option(names = "--no-history", description = "Save no change records, for comparison.")
+  boolean historyDisabled;
+
   @ArgGroup(exclusive = false, heading = "The steady-state cost of a fleet of any size:%n")
   @Nullable CostOptions cost;
 
@@ -164,6 +168,7 @@ public final class ModelCommand implements Callable<Integer> {
         OwnershipSettings.forHeap(heapBytes)
             .withCheckpointPeriodNanos(SECONDS.toNanos(checkpointSeconds)),
         STATE.withHeadBufferBytes(headBufferBytes).withCacheBytes(heapBytes / 3),
-        MemoryBudget.getLimitForHeap(heapBytes));
+        MemoryBudget.getLimitForHeap(heapBytes),
+        historyDisabled ? HistorySettings.DISABLED : HistorySettings.DEFAULT);
   }
 }
