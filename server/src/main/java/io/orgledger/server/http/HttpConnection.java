@@ -2,6 +2,7 @@ package io.orgledger.server.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
@@ -37,9 +38,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   /** The objects of a request and its answer, without headers and body. */
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
+  /** Reading this much costs about as much as sending a small answer. */
+  private static final int DISCARDED_BYTES_PER_ANSWER = 2 << 10;
+
   private final RequestDecoder decoder;
   private final RequestDispatcher dispatcher;
   private final AnswerPacer pacer;
+  private final AnswerPacer discardPacer;
   private final BooleanSupplier acceptsRequests;
   private final Permit connectionMemory;
   private final BufferReservation inputMemory;
@@ -53,6 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   private boolean answering;
   private boolean closing;
   private boolean unreadable;
+  private boolean discardPaused;
   private int maxHeadBytes;
   private long idleMillis;
 
@@ -60,11 +66,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       RequestDecoder decoder,
       RequestDispatcher dispatcher,
       AnswerPacer pacer,
+      AnswerPacer discardPacer,
       BooleanSupplier acceptsRequests,
       Permit connectionMemory) {
     this.decoder = decoder;
     this.dispatcher = dispatcher;
     this.pacer = pacer;
+    this.discardPacer = discardPacer;
     this.acceptsRequests = acceptsRequests;
     this.connectionMemory = connectionMemory;
     inputMemory = dispatcher.getMemory().createBufferReservation();
@@ -96,12 +104,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
   @Override
   public void channelReadComplete(ChannelHandlerContext readContext) {
-    boolean isBlocked = decoder.isPaused() && decoder.hasBufferedInput();
-    if (readContext.channel().config().isAutoRead() == isBlocked) {
-      readContext.channel().config().setAutoRead(!isBlocked);
-    }
+    updateAutoRead();
     if (readContext.channel().isActive() && !inputMemory.tryResize(decoder.getBufferedBytes())) {
       close();
+    }
+  }
+
+  private void updateAutoRead() {
+    boolean isBlocked = discardPaused || (decoder.isPaused() && decoder.hasBufferedInput());
+    ChannelConfig config = getContext().channel().config();
+    if (config.isAutoRead() == isBlocked) {
+      config.setAutoRead(!isBlocked);
     }
   }
 
@@ -232,9 +245,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       failRequest(RequestDecoder.toProblem(content.decoderResult().cause()));
       return;
     }
-    recordProgress(content.content().readableBytes());
+    int byteCount = content.content().readableBytes();
+    recordProgress(byteCount);
     exchange.appendChunk(content.content());
     if (!isLast) {
+      if (!exchange.isBuffering() && !discardPaused) {
+        paceDiscard(byteCount);
+      }
       return;
     }
     receivingExchange = null;
@@ -247,6 +264,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     } else {
       awaitNextRequest();
     }
+  }
+
+  /**
+   * No memory limit bounds the bodies that are read only to be discarded. A thousand of them would
+   * take the event loop for half a second in each turn.
+   */
+  private void paceDiscard(int byteCount) {
+    discardPaused = true;
+    discardPacer.sendAnswer(
+        /* key= */ "",
+        1 + byteCount / DISCARDED_BYTES_PER_ANSWER,
+        () -> {
+          discardPaused = false;
+          updateAutoRead();
+        });
+    updateAutoRead();
   }
 
   /** Ends the connection with {@code problem}, because the rest of its input cannot be read. */

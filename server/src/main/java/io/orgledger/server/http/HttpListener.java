@@ -30,6 +30,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,14 +70,14 @@ public final class HttpListener {
   private final BooleanSupplier acceptsRequests;
   private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
 
-  /** Each set is confined to its event loop. */
-  private final IdentityHashMap<EventExecutor, Set<HttpConnection>> connectionsByLoop =
-      new IdentityHashMap<>();
-
-  private final IdentityHashMap<EventExecutor, AnswerPacer> pacersByLoop = new IdentityHashMap<>();
+  private final IdentityHashMap<EventExecutor, LoopState> statesByLoop = new IdentityHashMap<>();
   private final ConnectionLimiter limiter;
   private volatile @Nullable Channel serverChannel;
   private volatile boolean draining;
+
+  /** Confined to one event loop. */
+  private record LoopState(
+      Set<HttpConnection> connections, AnswerPacer pacer, AnswerPacer discardPacer) {}
 
   /** While {@code isReady} is false, every answer closes its connection. */
   public HttpListener(
@@ -92,14 +93,17 @@ public final class HttpListener {
     acceptsRequests = () -> !draining && isReady.getAsBoolean();
     for (EventExecutor eventLoop : this.vertx.nettyEventLoopGroup()) {
       Set<HttpConnection> connections = new HashSet<>();
-      connectionsByLoop.put(eventLoop, connections);
-      pacersByLoop.put(
+      Executor nextTurn =
+          task -> {
+            Object unusedFuture = eventLoop.schedule(task, 0, MILLISECONDS);
+          };
+      statesByLoop.put(
           eventLoop,
-          new AnswerPacer(
-              task -> {
-                Object unusedFuture = eventLoop.schedule(task, 0, MILLISECONDS);
-              },
-              dispatcher.getMemory()::isContended));
+          new LoopState(
+              connections,
+              new AnswerPacer(nextTurn, dispatcher.getMemory()::isContended),
+              // A discarded body holds no memory.
+              new AnswerPacer(nextTurn, /* isMemoryContended= */ () -> false)));
       Object unused =
           eventLoop.scheduleWithFixedDelay(
               () -> checkTimeouts(connections, idleTimeout.toMillis()),
@@ -144,10 +148,10 @@ public final class HttpListener {
       waitUntilClosed(Math.min(LINGER_NANOS, (deadlineNanos - System.nanoTime()) / 2));
     }
     if (!channels.isEmpty()) {
-      connectionsByLoop.forEach(
-          (eventLoop, connections) ->
+      statesByLoop.forEach(
+          (eventLoop, state) ->
               eventLoop.execute(
-                  () -> List.copyOf(connections).forEach(HttpConnection::closeWhenIdle)));
+                  () -> List.copyOf(state.connections()).forEach(HttpConnection::closeWhenIdle)));
       waitUntilClosed(deadlineNanos - System.nanoTime());
     }
   }
@@ -162,11 +166,12 @@ public final class HttpListener {
     channel.pipeline().addLast(decoder, new HttpResponseEncoder());
     Permit permit =
         limiter.addConnection(channel, tls == null ? PLAIN_CONNECTION_BYTES : TLS_CONNECTION_BYTES);
-    AnswerPacer pacer = Objects.requireNonNull(pacersByLoop.get(channel.eventLoop()));
-    var connection = new HttpConnection(decoder, dispatcher, pacer, acceptsRequests, permit);
+    LoopState state = Objects.requireNonNull(statesByLoop.get(channel.eventLoop()));
+    var connection =
+        new HttpConnection(
+            decoder, dispatcher, state.pacer(), state.discardPacer(), acceptsRequests, permit);
     channel.pipeline().addLast(connection);
-    Set<HttpConnection> connections =
-        Objects.requireNonNull(connectionsByLoop.get(channel.eventLoop()));
+    Set<HttpConnection> connections = state.connections();
     connections.add(connection);
     Object unused = channel.closeFuture().addListener(closed -> connections.remove(connection));
     channels.add(channel);
