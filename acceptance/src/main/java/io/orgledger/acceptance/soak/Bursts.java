@@ -224,6 +224,8 @@ record Bursts(SoakClient client, Totals totals, Set<String> dueJobIds) {
     for (String suffix : List.of("", "/usage", "/owner", "/explain", "/id-collisions")) {
       sendConcurrently(sampler, "GET /v1/orgs/{org}" + suffix, sampler.drawAnyOrg());
     }
+    sendInTurn(sampler.drawAnyOrg(), "", "GET /events", "GET /changes");
+    client.sendWithRetries(Operation.of("GET /v1/changes"));
   }
 
   void sendErasure(Sampler sampler) {
