@@ -5,6 +5,8 @@
 #   benchmarks/throughput.sh CASE [further flags of orgledger bench]
 #
 #   SERVER_CPUS, CLIENT_CPUS  the cores of the cases with three replicas (0-7 and 8-15)
+#   FIRST_CPU                 the first of the six cores of one-by-six and three-by-two (0). The
+#                             emulator gets the next two
 #   KEY_SIZE_SCALE            1 preloads 16 to 20 GB of entries; the default gives most keys 1 KB.
 #                             Their request ids are another 17 to 21 GB
 #   WARM_UP, DURATION         override the times of the case
@@ -14,7 +16,7 @@
 set -euo pipefail
 
 readonly CASES="single, batch, client (each also with -uniform), steady, saturation,
-client-saturation, hot-key, peak, overload"
+client-saturation, hot-key, peak, overload, and one-by-six or three-by-two (each also with -batch)"
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 name=${1:-}
@@ -25,6 +27,10 @@ pretouch=--replica-java-option=-XX:+AlwaysPreTouch
 three_replicas=(--latency none --keys 100000 --replica-heap 4g "$pretouch" --threads 4
   --replica-cpus "$server_cpus" --store-cpus "$server_cpus" --generator-cpus "${CLIENT_CPUS:-8-15}")
 [[ $name != *-uniform ]] || three_replicas+=(--distribution uniform)
+cpu=${FIRST_CPU:-0}
+six_cores=(--latency none --keys 100000 "$pretouch" --threads 4
+  --store-cpus "$((cpu + 6))-$((cpu + 7))" --generator-cpus "${CLIENT_CPUS:-8-15}")
+[[ $name == *-batch ]] && six_cores+=(--saturate 60000 --batch 100) || six_cores+=(--saturate 4000)
 # Otherwise each of the 16 JVMs would size its thread pools for the whole machine.
 sixteen_replicas=(--replicas 16 --keys 80000 --shards 2 --threads 8
   --replica-java-option=-XX:ActiveProcessorCount=2)
@@ -35,12 +41,19 @@ pinned_sixteen=("${saturated_sixteen[@]}" --batch 100
 warm_up=30s
 duration=10s
 # These rates fill the log after about 30 s. The checkpoints that then start are part of the cost.
-[[ ! $name =~ ^(batch|client)(-uniform)?$ ]] || warm_up=50s
+[[ ! $name =~ ^(batch|client)(-uniform)?$|-batch$ ]] || warm_up=50s
 
 case $name in
   single | single-uniform) flags=("${three_replicas[@]}" --saturate 4000) ;;
   batch | batch-uniform) flags=("${three_replicas[@]}" --saturate 60000 --batch 100) ;;
   client | client-uniform) flags=("${three_replicas[@]}" --saturate 60000 --interface client) ;;
+  one-by-six | one-by-six-batch)
+    flags=("${six_cores[@]}" --replicas 1 --replica-heap 12g --replica-cpus "$cpu-$((cpu + 5))")
+    ;;
+  three-by-two | three-by-two-batch)
+    flags=("${six_cores[@]}" --replica-heap 4g
+      --replica-cpus "$cpu-$((cpu + 1)):$((cpu + 2))-$((cpu + 3)):$((cpu + 4))-$((cpu + 5))")
+    ;;
   steady) flags=("${sixteen_replicas[@]}" --rate 150000 --batch 100) ;;
   saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --batch 100) ;;
   client-saturation) flags=("${saturated_sixteen[@]}" --saturate 400000 --interface client) ;;
