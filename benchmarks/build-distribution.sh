@@ -44,6 +44,11 @@ grep -q getZonalBuckets "$temporary/core/src/main/java/io/orgledger/api/StoreLoc
     -e 's/location.isDirectMinioAllowed()/false/' -e '/location.addZonalEndpoint(/d' \
     -e 's/location.addZonalUrl(.*/throw new IOException("--zonal needs release 0.3.0 or later");/' \
     "$cluster"/*.java
+# Up to release 0.2.0, every shard was on S3, and the benchmark did not wait for the warm-up's end.
+grep -q getUrl "$temporary/core/src/main/java/io/orgledger/api/StoreLocation.java" ||
+  sed -i 's|shard.getUrl()|"s3://" + shard.bucket() + "/" + shard.prefix()|' "$cluster"/*.java
+grep -rq 'boolean isRunning(String' "$temporary/cli/src/main/java" ||
+  sed -i -e 's/!WarmUp.isRunning(log)/true/' -e '/^import .*\.WarmUp;/d' "$commands"/BenchCommand.java
 classes=$temporary/benchmark-classes
 javac -nowarn -proc:none -encoding UTF-8 -cp "$distribution/lib/*" -d "$classes" "${sources[@]}" "$cluster"/*.java "$commands"/*.java
 jar -uf "$distribution"/lib/orgledger-core-*.jar -C "$classes" io/orgledger/api
