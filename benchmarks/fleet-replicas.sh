@@ -38,12 +38,12 @@ install_distribution() {
 # Starts a replica called $1 in slot $2 of this machine. Its access key id is its name, by which the
 # store's audit trail shows the moves of keys.
 launch_replica() {
-  local name=$1$replica_name_suffix slot=$2
+  local name=$1$replica_name_suffix slot=$2 heap_size=$((512 * cores_per_replica))m
   replica_names[slot]=$name
   [ ! -f "$run_directory/$name.log" ] ||
     mv "$run_directory/$name.log" "$run_directory/$name-$EPOCHSECONDS.log"
   write_log start "$name"
-  AWS_ACCESS_KEY_ID=$name JAVA_OPTS="-Xms512m -Xmx512m \
+  AWS_ACCESS_KEY_ID=$name JAVA_OPTS="-Xms$heap_size -Xmx$heap_size \
     -Xlog:gc:file=$run_directory/gc-%p.log:utctime ${JAVA_OPTS:-}" \
     start_process "$name" taskset -c "$(print_cores "$slot")" "$launcher" replica \
     "${store_flags[@]}" --name "$name" --listen "$listen_address:$((7100 + slot))" \

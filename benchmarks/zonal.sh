@@ -5,6 +5,7 @@
 #
 #   CASE              events, debits, handoff, bucket-lost, bucket-slow or zone-loss. Default: all
 #   INTERFACES        default "http client"
+#   HEAP              of each two-core replica; default 1g
 #   REPORT_DIRECTORY  keeps the JSON reports
 #   The variables of failover.sh set the size of the runs.
 set -euo pipefail
@@ -43,8 +44,8 @@ for case_name in "${cases[@]}"; do
   esac
   for interface in ${INTERFACES:-http client}; do
     export REPORT_FILE=$report_directory/$case_name-$interface.json
-    "$(dirname "$0")/failover.sh" "${arguments[@]}" --zonal --interface "$interface" "$@" >&2 ||
-      exit_code=1
+    "$(dirname "$0")/failover.sh" "${arguments[@]}" --zonal --interface "$interface" \
+      --replica-heap "${HEAP:-1g}" "$@" >&2 || exit_code=1
     # After a zone's loss, the slowest write is the time until every written key accepts writes.
     jq -r --arg name "$case_name $interface" '
       {result, write_p50: .latency_ms.write.p50, write_p99: .latency_ms.write.p99,
