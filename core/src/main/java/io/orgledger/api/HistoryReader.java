@@ -11,7 +11,8 @@ import java.util.function.Predicate;
  *
  * <p>No result has a gap. A future fails with a {@link RejectedException} whose code is {@link
  * ErrorCodes#HISTORY_UNAVAILABLE} if the read needs a record that is expired, erased or was never
- * recorded, and with an {@link OrgledgerException} on timeout or corruption.
+ * recorded, and with an {@link OrgledgerException} on timeout, on corruption, or beyond 1,024
+ * pending reads.
  */
 public interface HistoryReader extends AutoCloseable {
   /**

@@ -24,6 +24,7 @@ import io.orgledger.internal.history.FeedRead;
 import io.orgledger.internal.history.KeyRange;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class DirectHistoryReader implements HistoryReader {
   /** Each read may hold {@link #maxReadBytes}, and they share one thread. */
   public static final StoreAccessSettings SETTINGS = StoreAccessSettings.DEFAULT.withConcurrency(8);
+
+  /** A read outlasts a caller that has given up, so retries must not pile up. */
+  private static final int MAX_PENDING_COUNT = 1024;
 
   private static final int HEAP_DIVISOR = 64;
 
@@ -47,6 +51,7 @@ public final class DirectHistoryReader implements HistoryReader {
   private final Supplier<StoreWorkers> opener;
   private final long maxReadBytes;
   private final PastValuesCache cache;
+  private final AtomicInteger pendingCount = new AtomicInteger();
 
   // Guarded by this.
   private @Nullable StoreWorkers workers;
@@ -211,8 +216,24 @@ public final class DirectHistoryReader implements HistoryReader {
           new OrgledgerException(
               OrgledgerException.Reason.STOPPED, "the history reader is closed", null));
     }
-    return requireNonNull(openWorkers().workers)
-        .submit(description, operation -> operation.runCancellable(() -> read.accept(operation)));
+    if (pendingCount.get() >= MAX_PENDING_COUNT) {
+      return CompletableFuture.failedFuture(
+          new OrgledgerException(
+              OrgledgerException.Reason.TIMEOUT,
+              "cannot "
+                  + description
+                  + ": "
+                  + MAX_PENDING_COUNT
+                  + " reads of the history are pending",
+              null));
+    }
+    CompletableFuture<T> future =
+        requireNonNull(openWorkers().workers)
+            .submit(
+                description, operation -> operation.runCancellable(() -> read.accept(operation)));
+    pendingCount.incrementAndGet();
+    var unused = future.whenComplete((value, failure) -> pendingCount.decrementAndGet());
+    return future;
   }
 
   @Override

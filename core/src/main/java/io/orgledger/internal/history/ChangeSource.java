@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** A cursor over the matching records of a section or of consecutive files, which it loads. */
 final class ChangeSource {
@@ -107,18 +108,25 @@ final class ChangeSource {
           });
     } else if (file == null) {
       onLoaded.run();
-    } else if (file.getIndexLength() == 0) {
-      ranges.add(GetRequest.ofRange(namePrefix + file.getName(), 0, file.getBlocksLength()));
-      loadBlocks(task, onLoaded);
     } else {
-      String name = namePrefix + file.getName();
-      task.readContent(
-          GetRequest.ofRange(name, file.getBlocksLength(), file.getIndexLength()),
-          frame -> {
-            selectRanges(name, ObjectFormat.CHANGE_INDEX.decode(name, frame, BlockIndex.parser()));
-            loadBlocks(task, onLoaded);
-          });
+      listRanges(task, file, unused -> loadBlocks(task, onLoaded));
     }
+  }
+
+  /** Adds the ranges of {@code file} that the filter overlaps, and passes on all unloaded ones. */
+  void listRanges(ArchiveTask task, ChangeFile file, Consumer<List<GetRequest>> callback) {
+    String name = namePrefix + file.getName();
+    if (file.getIndexLength() == 0) {
+      ranges.add(GetRequest.ofRange(name, 0, file.getBlocksLength()));
+      callback.accept(List.copyOf(ranges));
+      return;
+    }
+    task.readContent(
+        GetRequest.ofRange(name, file.getBlocksLength(), file.getIndexLength()),
+        frame -> {
+          selectRanges(name, ObjectFormat.CHANGE_INDEX.decode(name, frame, BlockIndex.parser()));
+          callback.accept(List.copyOf(ranges));
+        });
   }
 
   private void selectRanges(String name, BlockIndex index) {

@@ -1,19 +1,21 @@
 package io.orgledger.internal.history;
 
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to read a range of one key's records. It verifies that they form a chain. */
 final class KeyRead {
-  /** Bounds the catalogs and blocks in memory, and the reads beyond a full page. */
-  private static final int RUN_GROUP_SIZE = 32;
+  /** Bounds the catalogs and indexes in memory, and their reads beyond a full page. */
+  private static final int GROUP_SIZE = 32;
 
-  private static final int READ_AHEAD_BYTES = 2 << 20;
+  private static final int RANGE_BYTES = 256 << 10;
 
   private final ArchiveTask task;
   private final KeyRange range;
@@ -23,6 +25,7 @@ final class KeyRead {
   private final long pageBytes;
   private final Receiver callback;
   private final ChangeFilter filter;
+  private final RangePrefetcher ranges;
   private RecordCollector collector;
 
   /** The last record of the previous page. */
@@ -55,6 +58,7 @@ final class KeyRead {
     filter =
         new ChangeFilter(
             range.afterTime(), latest.getMaxTime(), range.afterVersion(), keyHash, 0, keyHash);
+    ranges = new RangePrefetcher(task);
     collector = createCollector(latest, range, pageBytes);
     scannedTime = Math.max(range.afterTime(), stored.manifest().getEndTime());
   }
@@ -94,14 +98,45 @@ final class KeyRead {
       next.run();
       return;
     }
-    int count = Math.min(runs.size(), RUN_GROUP_SIZE);
-    ChangeSource.openRuns(
-        task,
-        stored,
+    int count = Math.min(runs.size(), GROUP_SIZE);
+    task.<ChangeRun, List<ChangeFile>>mapAll(
         runs.subList(0, count),
-        filter,
-        READ_AHEAD_BYTES,
-        sources -> mergePages(sources, () -> scanRuns(runs.subList(count, runs.size()), next)));
+        (run, onRead) -> stored.readFiles(task, run, onRead::accept),
+        fileLists ->
+            scanFiles(
+                fileLists.stream()
+                    .flatMap(List::stream)
+                    .filter(file -> filter.overlapsBounds(file.getBounds()))
+                    .toList(),
+                () -> scanRuns(runs.subList(count, runs.size()), next)));
+  }
+
+  /** The times of runs are disjoint, so one key's records are in order without a merge. */
+  private void scanFiles(List<ChangeFile> files, Runnable next) {
+    if (files.isEmpty()) {
+      next.run();
+      return;
+    }
+    int count = Math.min(files.size(), GROUP_SIZE);
+    task.<ChangeFile, List<GetRequest>>mapAll(
+        files.subList(0, count),
+        (file, onListed) ->
+            ChangeSource.ofFiles(stored.partition(), List.of(), filter, RANGE_BYTES)
+                .listRanges(task, file, onListed),
+        rangeLists -> {
+          rangeLists.forEach(ranges::addRanges);
+          scanRanges(() -> scanFiles(files.subList(count, files.size()), next));
+        });
+  }
+
+  private void scanRanges(Runnable next) {
+    if (ranges.hasRanges()) {
+      ranges.takeRange(
+          blocks ->
+              mergePages(List.of(ChangeSource.ofSection(blocks, filter)), () -> scanRanges(next)));
+    } else {
+      next.run();
+    }
   }
 
   /** Runs {@code next} once {@code sources} have ended within a page. */

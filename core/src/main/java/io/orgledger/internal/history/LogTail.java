@@ -7,6 +7,7 @@ import io.orgledger.internal.proto.ChangeBlock;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.RecordBatch;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.store.BatchCompression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ final class LogTail {
   private static RecordBatch parseBatch(String rootName, ByteString batch)
       throws CorruptObjectException {
     try {
-      return RecordBatch.parseFrom(batch);
+      return RecordBatch.parseFrom(BatchCompression.decompressBatch(rootName, batch));
     } catch (InvalidProtocolBufferException e) {
       throw new CorruptObjectException(rootName, "malformed batch: " + e.getMessage());
     }

@@ -47,6 +47,10 @@ final class RecordCollector implements ChangeMerge.Sink {
       ArchiveTask task,
       List<ChangeRecord> records,
       ArchiveTask.Callback<List<ChangeRecord>> callback) {
+    if (records.stream().noneMatch(ChangeRecord::getIsReference)) {
+      task.invoke(callback, records);
+      return;
+    }
     task.<ChangeRecord, ChangeRecord>mapAll(
         records,
         MAX_READ_CONCURRENCY,

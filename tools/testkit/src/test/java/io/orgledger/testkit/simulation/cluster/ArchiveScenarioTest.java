@@ -55,7 +55,7 @@ import org.junit.jupiter.api.Test;
 class ArchiveScenarioTest {
   private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(2);
   private static final int PARTITION = HistoryNames.getPartition(KEY);
-  private static final HistorySettings SMALL_FILES =
+  static final HistorySettings SMALL_FILES =
       new HistorySettings(
           true,
           Duration.ofDays(35).toMillis(),
