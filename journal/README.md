@@ -52,6 +52,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [ledger-namespace](decisions/ledger/ledger-namespace.md) | The ledger's entries have their own namespace | Current |
 | [ledger-usage-layout](decisions/ledger/ledger-usage-layout.md) | How meters and quarter hours are stored | Current |
 | [restored-invoice-numbers](decisions/ledger/restored-invoice-numbers.md) | Invoice numbers after a restore | Current |
+| [restore-to-a-time](decisions/ledger/restore-to-a-time.md) | Restoring chosen organizations on a live fleet | Current |
 | [run-claims](decisions/ledger/run-claims.md) | Stored run claims | Current |
 | [void-and-period-end](decisions/ledger/void-and-period-end.md) | A void returns usage, and a period ends at an exact time | Current |
 
@@ -128,7 +129,8 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
-| [change-history](decisions/state/change-history.md) | Change records, their archive in 16 partitions, and consistent cuts | Records, the archive and cuts of exports are built; past reads, restores and the standby are a design |
+| [change-history](decisions/state/change-history.md) | Change records, their archive in 16 partitions, and consistent cuts | Current |
+| [past-reads](decisions/state/past-reads.md) | Past states, events, usage over time and the change feed | Current |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
 | [complete-id-records](decisions/state/complete-id-records.md) | Id records have their round and a submission tag | Current |
 | [id-collisions](decisions/state/id-collisions.md) | Reused request ids are found by checkpoints | Current |

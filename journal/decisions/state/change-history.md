@@ -187,8 +187,8 @@ The records then also show whether a delivery happened around T, which replaces 
 1. Delivery versions and the barrier: built, as rule 39.
 2. Causal time in writes, responses and heads, and change records in commits: built.
 3. Interval objects with closed times, and their recovery: built.
-4. Partitions with merges, retention and erasure: built. The remaining steps are not.
-5. Past reads by undoing records, then exports at a time T, then the restore of chosen keys as a new version.
+4. Partitions with merges, retention and erasure: built.
+5. [Past reads](past-reads.md) and the [restore of chosen keys](../ledger/restore-to-a-time.md): built. Snapshot exports at a past time are not.
 6. `replicate`, which applies interval objects up to the lowest closed time, and `promote`.
 7. `transaction.send`, with a sequence number for each sender and the causal time. It needs only step 2.
 
