@@ -1,7 +1,6 @@
 package io.orgledger.internal.bucket;
 
 import io.orgledger.api.StoreLocation;
-import io.orgledger.internal.azure.AzureDialect;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.BlockingShard.StoredRecord;
 import io.orgledger.internal.http.HttpObjectStore;
@@ -10,7 +9,6 @@ import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.s3.S3Dialects;
-import io.orgledger.internal.s3.S3Signer;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectNames;
@@ -23,7 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A store whose layout and cluster id have been verified. It stays open until its event loop
@@ -40,8 +37,7 @@ public final class Bucket {
   private final List<BlockingShard> shards = new ArrayList<>();
   private final StoreLocation location;
 
-  /** Null for Azure, which needs no AWS settings. */
-  private final @Nullable S3Signer signer;
+  private final ShardOpener opener;
 
   private final ObjectStore store;
   private final boolean isNew;
@@ -67,10 +63,7 @@ public final class Bucket {
     this.location = location;
     location.getShards().forEach(Bucket::checkRegional);
     checkDistinctZones(location.getZonalBuckets());
-    signer =
-        location.getShards().get(0).azureAccount() == null
-            ? new S3Signer(loop.getStoreContext(), location)
-            : null;
+    opener = new ShardOpener(loop, location);
     List<HttpObjectStore> stores = new ArrayList<>();
     for (StoreLocation.Shard shard : location.getShards()) {
       HttpObjectStore shardStore = openShard(loop, shard, metrics);
@@ -110,7 +103,7 @@ public final class Bucket {
         new ZonalBucketPool(
             stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
             location.getZonalBuckets(),
-            shard -> openShard(loop, shard, metrics, "zonal_")),
+            shard -> opener.openShard(loop, shard, metrics, "zonal_")),
         level);
   }
 
@@ -216,19 +209,7 @@ public final class Bucket {
   }
 
   private HttpObjectStore openShard(EventLoop loop, StoreLocation.Shard shard, Metrics metrics) {
-    return openShard(loop, shard, metrics, /* metricPrefix= */ "");
-  }
-
-  private HttpObjectStore openShard(
-      EventLoop loop, StoreLocation.Shard shard, Metrics metrics, String metricPrefix) {
-    return new HttpObjectStore(
-        loop,
-        signer == null
-            ? new AzureDialect(location, shard, loop::getWallMillis)
-            : S3Dialects.createDialect(location, shard, signer),
-        location.getTrustedCertificates(),
-        metrics,
-        metricPrefix);
+    return opener.openShard(loop, shard, metrics, /* metricPrefix= */ "");
   }
 
   private static void checkRegional(StoreLocation.Shard shard) {
@@ -274,7 +255,7 @@ public final class Bucket {
 
   /** Returns what another cluster stores of this one. */
   ClusterLink createLink() {
-    return ClusterLinks.createLink(stored.record().getClusterId(), location, signer.getRegion());
+    return ClusterLinks.createLink(stored.record().getClusterId(), location, opener.getRegion());
   }
 
   private Bucket upgradeFormat(EventLoop loop) {

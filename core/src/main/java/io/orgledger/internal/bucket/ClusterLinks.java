@@ -15,7 +15,7 @@ final class ClusterLinks {
             .setRegion(region)
             .setPathStyle(location.isPathStyle());
     for (StoreLocation.Shard shard : location.getShards()) {
-      link.addUrls("s3://" + shard.bucket() + "/" + shard.prefix());
+      link.addUrls(shard.getUrl());
       if (shard.endpoint() != null) {
         link.addEndpoints(shard.endpoint().toString());
       }
@@ -28,12 +28,17 @@ final class ClusterLinks {
     StoreLocation.Builder builder =
         StoreLocation.newBuilder()
             .setClusterId(HexFormat.of().toHexDigits(link.getClusterId()))
-            .setRegion(link.getRegion())
             .setPathStyle(link.getPathStyle())
             .setInstanceMetadataEnabled(own.isInstanceMetadataEnabled())
             .setDirectMinioAllowed(own.isDirectMinioAllowed());
     link.getUrlsList().forEach(builder::addUrl);
     link.getEndpointsList().forEach(builder::addEndpoint);
+    if (!link.getRegion().isEmpty()) {
+      builder.setRegion(link.getRegion());
+    }
+    if (own.getAzureAccountKey() != null) {
+      builder.setAzureAccountKey(own.getAzureAccountKey());
+    }
     if (own.getCredentialsProvider() != null) {
       builder.setCredentialsProvider(own.getCredentialsProvider());
     }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
-import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
@@ -13,8 +12,6 @@ import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StandbyRegistration;
-import io.orgledger.internal.s3.S3Dialects;
-import io.orgledger.internal.s3.S3Signer;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
@@ -129,13 +126,8 @@ public final class PromotionWatch {
   /** Blocks for the credentials, but sends no request to the store. */
   private ObjectStore openStore(ClusterLink standby) {
     StoreLocation remote = ClusterLinks.toLocation(standby, location);
-    var signer = new S3Signer(loop.getStoreContext(), remote);
-    return new HttpObjectStore(
-        loop,
-        S3Dialects.createDialect(remote, remote.getShards().get(0), signer),
-        remote.getTrustedCertificates(),
-        new Metrics(),
-        /* metricPrefix= */ "");
+    return new ShardOpener(loop, remote)
+        .openShard(loop, remote.getShards().get(0), new Metrics(), /* metricPrefix= */ "");
   }
 
   /** Returns why {@code result} says nothing about {@code standby}, or null. */
