@@ -34,6 +34,9 @@ public final class Advertiser {
   /** A key with this multiple of a peer's whole rate would take the overload with it. */
   private static final int PINNED_RATE_FACTOR = 2;
 
+  /** In periods. An overloaded thread may read no request for several of them. */
+  private static final int MAX_DOMINANT_KEY_AGE = 5;
+
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final MembershipSettings settings;
@@ -50,6 +53,8 @@ public final class Advertiser {
   private final Metrics.Counter increaseCount;
   private @Nullable LoadSampler sampler;
   private @Nullable LoadReport load;
+  private List<Long> dominantKeyHashes = List.of();
+  private int dominantKeyAge;
   private List<Long> pinnedKeyHashes = List.of();
   private Advertisement intended;
 
@@ -121,13 +126,12 @@ public final class Advertiser {
     load =
         LoadReport.newBuilder()
             .setQueueDelayMicros(period.meanDelayMicros())
-            .setCpuPercent(period.cpuPercent())
+            .setCpuPercent(period.loadPercent())
             .setRequestsPerSecond((int) rates.requestsPerSecond())
             .build();
     WeightController.Fleet fleet = describeFleet();
     LoadClass loadClass =
-        classifier.finishPeriod(
-            period.cpuPercent(), fleet.computeMedian(LoadReport::getCpuPercent));
+        classifier.finishPeriod(period, fleet.computeMedian(LoadReport::getCpuPercent));
     if (loadClass == LoadClass.BUSY && intended.loadClass() != LoadClass.BUSY) {
       weights.onBecameBusy();
     }
@@ -145,21 +149,19 @@ public final class Advertiser {
 
   private void adaptWeight(
       LoadSampler.Period period, WeightController.Fleet fleet, List<KeyRate> busiestKeys) {
-    int peerRequestsPerSecond = fleet.computeMedian(LoadReport::getRequestsPerSecond);
-    List<Long> dominantKeyHashes =
-        busiestKeys.stream()
-            .filter(key -> key.requestsPerSecond() > PINNED_RATE_FACTOR * peerRequestsPerSecond)
-            .map(KeyRate::keyHash)
-            .toList();
+    updateDominantKeys(busiestKeys, fleet.computeMedian(LoadReport::getRequestsPerSecond));
     Decision decision = weights.finishPeriod(period, fleet, !dominantKeyHashes.isEmpty());
     double fraction = weights.getFraction();
     if (decision == Decision.KEEP) {
       return;
     }
-    if (fraction == 1 || (decision != Decision.INCREASE && period.isShortOfCpu())) {
+    if (fraction == 1
+        || (decision != Decision.INCREASE
+            && period.isShortOfCpu()
+            && dominantKeyHashes.isEmpty())) {
       pinnedKeyHashes = List.of();
     } else if (decision == Decision.REDUCE) {
-      pinKeys(dominantKeyHashes);
+      pinDominantKeys();
     }
     (decision != Decision.INCREASE ? reductionCount : increaseCount).increment();
     LOGGER.info(
@@ -176,8 +178,19 @@ public final class Advertiser {
     }
   }
 
-  /** Earlier pins stay, since an overloaded thread may read no request for a whole period. */
-  private void pinKeys(List<Long> dominantKeyHashes) {
+  private void updateDominantKeys(List<KeyRate> busiestKeys, int peerRequestsPerSecond) {
+    List<Long> keyHashes =
+        busiestKeys.stream()
+            .filter(key -> key.requestsPerSecond() > PINNED_RATE_FACTOR * peerRequestsPerSecond)
+            .map(KeyRate::keyHash)
+            .toList();
+    if (!keyHashes.isEmpty() || ++dominantKeyAge > MAX_DOMINANT_KEY_AGE) {
+      dominantKeyHashes = keyHashes;
+      dominantKeyAge = 0;
+    }
+  }
+
+  private void pinDominantKeys() {
     pinnedKeyHashes =
         Stream.concat(dominantKeyHashes.stream(), pinnedKeyHashes.stream())
             .distinct()

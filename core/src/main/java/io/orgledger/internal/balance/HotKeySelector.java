@@ -50,11 +50,12 @@ final class HotKeySelector {
   /** Returns the hot keys after one more period. {@code isHot} knows those of other members. */
   List<HotKey> selectKeys(
       List<KeyRate> busiestKeys, LoadSampler.Period period, LongPredicate isHot) {
+    // The load of a machine that several replicas share says little unless this one is delayed.
+    int cpuPercent = period.isDelayed() ? period.loadPercent() : period.cpuPercent();
     Map<Long, Integer> relayCountsByKeyHash = new LinkedHashMap<>();
     for (KeyRate key : busiestKeys) {
       boolean isNew =
-          key.requestsPerSecond() >= MIN_REQUESTS_PER_SECOND
-              && period.cpuPercent() >= MIN_CPU_PERCENT;
+          key.requestsPerSecond() >= MIN_REQUESTS_PER_SECOND && cpuPercent >= MIN_CPU_PERCENT;
       boolean isUnderestimated =
           period.isSaturated() && !entriesByKeyHash.containsKey(key.keyHash());
       if (entriesByKeyHash.size() < MAX_KEY_COUNT && (isNew || isHot.test(key.keyHash()))) {

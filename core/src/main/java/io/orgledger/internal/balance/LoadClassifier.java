@@ -13,6 +13,9 @@ final class LoadClassifier {
   /** One such period suffices, since a backlog grows while the mean follows. */
   private static final int SATURATED_PERCENT = 95;
 
+  /** A core that its host or a quota withholds looks idle. Three such periods make it busy. */
+  private static final int DELAYED_PERCENT = 92;
+
   /** A relay's work then leaves the replica no margin. */
   private static final int MIN_BUSY_PERCENT = 82;
 
@@ -34,7 +37,8 @@ final class LoadClassifier {
   private int lowPeriodCount;
 
   /** Returns the class after one more period. {@code peerPercent} is 0 without peers. */
-  LoadClass finishPeriod(int ownPercent, int peerPercent) {
+  LoadClass finishPeriod(LoadSampler.Period period, int peerPercent) {
+    int ownPercent = Math.max(period.loadPercent(), period.isDelayed() ? DELAYED_PERCENT : 0);
     double sampleWeight = ownPercent >= SATURATED_PERCENT ? 1 : SAMPLE_WEIGHT;
     cpuPercent += sampleWeight * (ownPercent - cpuPercent);
     peerCpuPercent += sampleWeight * (peerPercent - peerCpuPercent);

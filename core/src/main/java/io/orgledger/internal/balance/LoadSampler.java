@@ -23,6 +23,7 @@ final class LoadSampler {
 
   private static final int MAX_STARVED_CPU_PERCENT = 30;
 
+  private static final int HIGH_DELAY_MICROS = 8_000;
   private static final int MIN_SATURATED_DELAY_MICROS = 50_000;
 
   private final Scheduler scheduler;
@@ -36,11 +37,23 @@ final class LoadSampler {
   private long minDelayNanos = PERIOD_NANOS;
   private int sampleCount;
 
-  /** The samples of about a second, or one that took longer. */
-  record Period(double seconds, int meanDelayMicros, int minDelayMicros, int cpuPercent) {
+  /**
+   * The samples of about a second, or one that took longer.
+   *
+   * @param cpuPercent the process's own load
+   * @param loadPercent the higher of that and its machine's. On a small virtual machine, the work
+   *     on packets outside the process can exceed the process's own
+   */
+  record Period(
+      double seconds, int meanDelayMicros, int minDelayMicros, int cpuPercent, int loadPercent) {
+    /** Returns whether the delay adds noticeably to that of a write. */
+    boolean isDelayed() {
+      return meanDelayMicros > HIGH_DELAY_MICROS;
+    }
+
     /** Returns whether requests arrive faster than the replica reads them. */
     boolean isSaturated() {
-      return meanDelayMicros >= MIN_SATURATED_DELAY_MICROS && !isShortOfCpu();
+      return meanDelayMicros >= MIN_SATURATED_DELAY_MICROS && loadPercent > MAX_STARVED_CPU_PERCENT;
     }
 
     /** Returns whether a delay cannot come from the replica's own work. */
@@ -100,12 +113,14 @@ final class LoadSampler {
     long nowNanos = scheduler.getNanos();
     schedulePeriodEnd();
     if (sampleCount > 0) {
+      int cpuPercent = (int) (100 * cpuLoad.getAsDouble());
       listener.accept(
           new Period(
               (nowNanos - periodStartNanos) / 1e9,
               (int) NANOSECONDS.toMicros(delaySumNanos / sampleCount),
               (int) NANOSECONDS.toMicros(minDelayNanos),
-              (int) (100 * cpuLoad.getAsDouble())));
+              cpuPercent,
+              Math.max(cpuPercent, (int) (100 * scheduler.getMachineLoad()))));
       periodStartNanos = nowNanos;
       delaySumNanos = 0;
       minDelayNanos = PERIOD_NANOS;

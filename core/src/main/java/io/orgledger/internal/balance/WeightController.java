@@ -28,7 +28,6 @@ final class WeightController {
   private static final int WARM_UP_PERIOD_COUNT = 30;
 
   private static final int LOW_DELAY_MICROS = 2_000;
-  private static final int HIGH_DELAY_MICROS = 8_000;
   private static final int SATURATED_DELAY_MICROS = 100_000;
   private static final int MIN_DELAY_RATIO = 4;
   private static final int MAX_PEER_DELAY_MICROS = 10_000;
@@ -40,6 +39,12 @@ final class WeightController {
 
   /** Outlasts a garbage collection, a pause and the takeovers after a crash. */
   private static final int OVERLOADED_PERIOD_COUNT = 3;
+
+  /**
+   * Before a first reduction without saturation. A host withholds a core for 5 to 20 s at a time,
+   * which costs less than moving half of the keys away and back.
+   */
+  private static final int LASTING_PERIOD_COUNT = 20;
 
   private static final int STARVED_PERIOD_COUNT = 2;
 
@@ -59,6 +64,7 @@ final class WeightController {
   private long periodCount;
   private long reliefEndPeriod;
   private int overloadedPeriodCount;
+  private int lastingPeriodCount;
   private int starvedPeriodCount;
   private int calmPeriodCount;
   private int waitPeriodCount = MIN_WAIT_PERIOD_COUNT;
@@ -119,7 +125,10 @@ final class WeightController {
     reliefEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
   }
 
-  /** A replica that {@code hasDominantKey} and is saturated withdraws with its first reduction. */
+  /**
+   * A replica that {@code hasDominantKey} serves more than its peers, so it is not starved. If it
+   * is saturated, it withdraws with its first reduction.
+   */
   Decision finishPeriod(LoadSampler.Period period, Fleet fleet, boolean hasDominantKey) {
     int delayMicros = period.meanDelayMicros();
     periodCount++;
@@ -134,7 +143,8 @@ final class WeightController {
             && !fleet.isRecovering()
             && (ignoresPeerLoad
                 || (!fleet.hasManyOverloadedPeers() && peerDelayMicros <= MAX_PEER_DELAY_MICROS))
-            && delayMicros > Math.max(HIGH_DELAY_MICROS, MIN_DELAY_RATIO * peerDelayMicros);
+            && period.isDelayed()
+            && delayMicros > MIN_DELAY_RATIO * peerDelayMicros;
     boolean isCalm =
         fleet.peerLoads().isEmpty()
             || delayMicros <= Math.max(LOW_DELAY_MICROS, 2 * peerDelayMicros);
@@ -142,11 +152,16 @@ final class WeightController {
         isOverloaded
             ? Math.min(OVERLOADED_PERIOD_COUNT, overloadedPeriodCount + 1)
             : Math.max(0, overloadedPeriodCount - 1);
+    lastingPeriodCount =
+        Math.max(0, Math.min(LASTING_PERIOD_COUNT, lastingPeriodCount + (isOverloaded ? 1 : -1)));
     // One late period, as with a garbage collection, must not restart a wait of many minutes.
     calmPeriodCount =
         isCalm ? calmPeriodCount + 1 : Math.max(0, calmPeriodCount - STEP_PERIOD_COUNT);
     boolean isStarved =
-        isOverloaded && period.minDelayMicros() >= SATURATED_DELAY_MICROS && period.isShortOfCpu();
+        isOverloaded
+            && period.minDelayMicros() >= SATURATED_DELAY_MICROS
+            && period.isShortOfCpu()
+            && !hasDominantKey;
     starvedPeriodCount = isStarved ? starvedPeriodCount + 1 : 0;
     if (starvedPeriodCount >= STARVED_PERIOD_COUNT
         && overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT
@@ -159,9 +174,12 @@ final class WeightController {
       boolean isSettling =
           !wasLastChangeIncrease
               && periodsSinceChange < OVERLOADED_PERIOD_COUNT + SETTLING_PERIOD_COUNT;
-      double factor = isFlooded ? WITHDRAWAL_FRACTION : isSaturated ? 1.0 / 4 : 1.0 / 2;
+      boolean isFirst = fraction == 1 && !hasDominantKey;
+      boolean isSevere = isSaturated || (isFirst && period.isShortOfCpu());
+      double factor = isFlooded ? WITHDRAWAL_FRACTION : isSevere ? 1.0 / 4 : 1.0 / 2;
       double newFraction = Math.max(MIN_FRACTION, fraction * factor);
-      if ((isSettling && !isSaturated)
+      boolean mayBeTransient = isFirst && lastingPeriodCount < LASTING_PERIOD_COUNT;
+      if (((isSettling || mayBeTransient) && !isSaturated)
           || (periodCount < reliefEndPeriod && !hasDominantKey)
           || !isWithinShedLimit(newFraction, fleet)
           || !(ignoresPeerLoad || havePeersSpareCpu(newFraction, fleet))) {

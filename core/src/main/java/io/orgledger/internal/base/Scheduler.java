@@ -37,6 +37,14 @@ public interface Scheduler {
   }
 
   /**
+   * Returns the recent busy fraction of the machine or container, which includes the kernel's work
+   * on packets; 0 if it is not measured.
+   */
+  default double getMachineLoad() {
+    return 0;
+  }
+
+  /**
    * Returns a function that gives this process's busy fraction of the CPU since its previous call,
    * without the other work of the machine; 0 if it is not measured.
    */

@@ -46,6 +46,11 @@ public final class ScopedScheduler implements Scheduler {
   }
 
   @Override
+  public double getMachineLoad() {
+    return delegate.getMachineLoad();
+  }
+
+  @Override
   public double sampleCpuLoad() {
     return delegate.sampleCpuLoad();
   }

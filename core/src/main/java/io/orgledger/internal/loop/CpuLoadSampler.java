@@ -6,12 +6,12 @@ import java.lang.management.ThreadMXBean;
 
 /** Measures how busy the scarcest CPU resource of a replica is. Confined to the protocol thread. */
 final class CpuLoadSampler {
-  private final OperatingSystemMXBean system =
+  private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private long sampleNanos = System.nanoTime();
   private long threadCpuNanos = threads.getCurrentThreadCpuTime();
-  private long processCpuNanos = system.getProcessCpuTime();
+  private long processCpuNanos = SYSTEM.getProcessCpuTime();
 
   /**
    * Returns the highest of three busy fractions since the previous call: of the protocol thread, of
@@ -19,10 +19,14 @@ final class CpuLoadSampler {
    * the kernel's handling of packets.
    */
   double sampleLoad() {
-    double ownLoad = sampleProcessLoad();
-    double machineLoad = system.getCpuLoad();
+    return Math.max(sampleProcessLoad(), readMachineLoad());
+  }
+
+  /** Returns the machine's busy fraction since the previous call in this process, or 0. */
+  static double readMachineLoad() {
+    double load = SYSTEM.getCpuLoad();
     // Math.max would pass on a NaN, which would stop all paced moves.
-    return machineLoad > ownLoad ? machineLoad : ownLoad;
+    return load > 0 ? load : 0;
   }
 
   /** Like {@link #sampleLoad}, without the machine. */
@@ -32,11 +36,11 @@ final class CpuLoadSampler {
     long previousProcessNanos = processCpuNanos;
     sampleNanos = System.nanoTime();
     threadCpuNanos = threads.getCurrentThreadCpuTime();
-    processCpuNanos = system.getProcessCpuTime();
+    processCpuNanos = SYSTEM.getProcessCpuTime();
     long busyNanos =
         Math.max(
             threadCpuNanos - previousThreadNanos,
-            (processCpuNanos - previousProcessNanos) / system.getAvailableProcessors());
+            (processCpuNanos - previousProcessNanos) / SYSTEM.getAvailableProcessors());
     return (double) busyNanos / (sampleNanos - previousNanos + 1);
   }
 }

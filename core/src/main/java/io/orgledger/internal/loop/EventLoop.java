@@ -158,6 +158,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   @Override
+  public double getMachineLoad() {
+    return CpuLoadSampler.readMachineLoad();
+  }
+
+  @Override
   public double sampleCpuLoad() {
     if (cpuLoad == null) {
       cpuLoad = new CpuLoadSampler();

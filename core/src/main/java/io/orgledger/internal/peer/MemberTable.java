@@ -87,8 +87,8 @@ public final class MemberTable {
   }
 
   /**
-   * Returns a value that is equal in two tables whose {@link #getMembers} have equal states and
-   * revisions.
+   * Returns a value that is equal in two tables whose {@link #getMembers} have equal states,
+   * weights and hot keys.
    */
   public long getDigest() {
     return digest;
@@ -198,13 +198,15 @@ public final class MemberTable {
         .orElse(0);
   }
 
+  /**
+   * Omits the load class, whose slow spread would cause an exchange of whole tables each second.
+   */
   private static long hashState(Member member) {
     return member.state() == Member.State.RETIRED
         ? 0
         : Hashing.xxh3_64()
             .hashLongLongToLong(
                 member.logId(),
-                member.state().name().hashCode()
-                    + ((long) member.advertisement().revision() << Integer.SIZE));
+                member.state().name().hashCode() + member.advertisement().hashRouting());
   }
 }

@@ -52,6 +52,12 @@ public record Advertisement(
         : 31L * Double.hashCode(weight) + pinnedKeyHashes.hashCode();
   }
 
+  /** Returns a hash of the placement and the hot keys; 0 for the default advertisement. */
+  public long hashRouting() {
+    return hashPlacement()
+        + hotKeys.stream().mapToLong(key -> key.keyHash() + key.relayCount()).sum();
+  }
+
   double getWeight(long keyHash) {
     return !pinnedKeyHashes.isEmpty() && pinnedKeyHashes.contains(keyHash)
         ? Double.POSITIVE_INFINITY

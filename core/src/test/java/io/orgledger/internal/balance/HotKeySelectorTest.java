@@ -14,6 +14,7 @@ class HotKeySelectorTest {
   private final HotKeySelector selector = new HotKeySelector();
   private final SplittableRandom random = new SplittableRandom(1);
   private int delayMicros;
+  private int machinePercent;
 
   @Test
   void selectsKeyOnlyOnBusyHolderUnlessItIsHotAlready() {
@@ -46,6 +47,16 @@ class HotKeySelectorTest {
     }
   }
 
+  @Test
+  void selectsKeyOnBusyMachineOnlyIfHolderIsDelayed() {
+    machinePercent = 100;
+    assertThat(runPeriod(2400, /* cpuPercent= */ 40, /* isHot= */ false)).isEmpty();
+
+    delayMicros = 10_000;
+
+    assertThat(runPeriod(2400, /* cpuPercent= */ 40, /* isHot= */ false)).hasSize(1);
+  }
+
   /** Serves the key beside at least 5,000 requests for other keys. */
   private List<HotKey> runPeriod(int requestCount, int cpuPercent, boolean isHot) {
     for (int index = 0; index < 5000; index++) {
@@ -55,7 +66,7 @@ class HotKeySelectorTest {
     var rates = counter.finishPeriod(1, HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
     return selector.selectKeys(
         rates.busiestKeys(),
-        new LoadSampler.Period(1, delayMicros, 0, cpuPercent),
+        new LoadSampler.Period(1, delayMicros, 0, cpuPercent, Math.max(cpuPercent, machinePercent)),
         keyHash -> isHot);
   }
 }

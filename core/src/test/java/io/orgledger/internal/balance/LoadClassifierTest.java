@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class LoadClassifierTest {
   private final LoadClassifier classifier = new LoadClassifier();
+  private int delayMicros;
 
   @Test
   void staysNormalAtEveryLoadThatItsPeersShare() {
@@ -34,9 +35,23 @@ class LoadClassifierTest {
     assertThat(runPeriods(5, 78, 65)).endsWith(LoadClass.NORMAL);
   }
 
+  @Test
+  void becomesBusyIfDelayedOnCoreThatLooksIdle() {
+    assertThat(runPeriods(20, 22, 40)).endsWith(LoadClass.SPARE);
+
+    delayMicros = 15_000;
+
+    assertThat(runPeriods(3, 22, 40))
+        .containsExactly(LoadClass.NORMAL, LoadClass.NORMAL, LoadClass.BUSY);
+  }
+
   private List<LoadClass> runPeriods(int count, int ownPercent, int peerPercent) {
     return IntStream.range(0, count)
-        .mapToObj(unused -> classifier.finishPeriod(ownPercent, peerPercent))
+        .mapToObj(
+            unused ->
+                classifier.finishPeriod(
+                    new LoadSampler.Period(1, delayMicros, 0, /* cpuPercent= */ 5, ownPercent),
+                    peerPercent))
         .toList();
   }
 }

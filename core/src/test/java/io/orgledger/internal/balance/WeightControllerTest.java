@@ -36,6 +36,28 @@ class WeightControllerTest {
   }
 
   @Test
+  void toleratesModerateDelayForNineteenPeriods() {
+    for (int count = 0; count < 10; count++) {
+      assertThat(runPeriods(19, IDLE_FLEET, fraction -> 40)).isEmpty();
+      runPeriods(19, IDLE_FLEET, fraction -> 1);
+    }
+
+    assertThat(runPeriods(20, IDLE_FLEET, fraction -> 40)).containsExactly(19);
+  }
+
+  @Test
+  void keepsLogOfFloodedReplicaWhoseCoreIsBusyWithPackets() {
+    var flooded =
+        new LoadSampler.Period(1, 600_000, 200_000, /* cpuPercent= */ 20, /* loadPercent= */ 100);
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(controller.finishPeriod(flooded, IDLE_FLEET, /* hasDominantKey= */ true))
+          .isNotEqualTo(Decision.REDUCE_AND_SEAL);
+    }
+    assertThat(controller.isWithdrawn()).isTrue();
+  }
+
+  @Test
   void keepsWeightUnlessPeersCanTakeTheKeys() {
     Fleet recovering = new Fleet(IDLE_FLEET.peerLoads(), 0.01, 0, /* isRecovering= */ true);
     List<LoadReport> loads = new ArrayList<>(IDLE_FLEET.peerLoads().subList(0, 6));
@@ -82,7 +104,8 @@ class WeightControllerTest {
 
   @Test
   void sealsOnceWhenStarvedAndAsksForRequestsOnlyAtFullWeight() {
-    var starved = new LoadSampler.Period(1, 600_000, 200_000, /* cpuPercent= */ 10);
+    var starved =
+        new LoadSampler.Period(1, 600_000, 200_000, /* cpuPercent= */ 10, /* loadPercent= */ 100);
     List<Decision> decisions = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
       decisions.add(controller.finishPeriod(starved, IDLE_FLEET, hasDominantKey));
@@ -134,7 +157,7 @@ class WeightControllerTest {
     for (int period = 0; period < count; period++) {
       int micros = (int) (1000 * delayMillis.applyAsDouble(controller.getFraction()));
       if (controller.finishPeriod(
-              new LoadSampler.Period(1, micros, micros, 100), fleet, hasDominantKey)
+              new LoadSampler.Period(1, micros, micros, 100, 100), fleet, hasDominantKey)
           != Decision.KEEP) {
         changes.add(period);
       }

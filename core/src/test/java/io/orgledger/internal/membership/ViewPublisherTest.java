@@ -7,6 +7,7 @@ import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.HotKey;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import java.time.Duration;
@@ -39,6 +40,22 @@ class ViewPublisherTest {
     assertThat(
             mergeAdvertisements(new Advertisement(2, 1, 0.5, List.of(), List.of(), LoadClass.BUSY)))
         .isEqualTo(21);
+  }
+
+  @Test
+  void changesDigestForWeightsAndHotKeysButNotForLoadClasses() {
+    mergeAdvertisements(Advertisement.DEFAULT);
+    long defaultDigest = table.getDigest();
+
+    mergeAdvertisements(new Advertisement(1, 1, 1, List.of(), List.of(), LoadClass.BUSY));
+    assertThat(table.getDigest()).isEqualTo(defaultDigest);
+
+    mergeAdvertisements(new Advertisement(2, 1, 0.5, List.of(), List.of(), LoadClass.BUSY));
+    assertThat(table.getDigest()).isNotEqualTo(defaultDigest);
+
+    mergeAdvertisements(
+        new Advertisement(3, 1, 1, List.of(), List.of(new HotKey(7, 2)), LoadClass.BUSY));
+    assertThat(table.getDigest()).isNotEqualTo(defaultDigest);
   }
 
   /** Changes all members within a second, and returns the number of new views. */
