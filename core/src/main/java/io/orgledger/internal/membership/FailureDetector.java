@@ -272,9 +272,6 @@ final class FailureDetector implements RootWatch.Policy {
           link, getPingIntervalTicks(ascending, distance), distance < Overlay.NEIGHBORS_PER_SIDE);
       if (isSilent(link)) {
         suspects.add(link);
-      } else if (link.getSilentTicks(clock.getTick()) == clock.suspicionTicks - 1) {
-        // The first tick of the seal wait counts only if a commit has ended before it.
-        heartbeat.requestCommit();
       }
       RootWatch watch = watches.get(position);
       if (isExtended) {

@@ -17,6 +17,7 @@ final class RootHeartbeat {
   private boolean commitInFlight;
   private boolean commitRequested;
   private long lastCommitTick = NEVER;
+  private long lastHealthyTick = NEVER;
   private long healthyTickCount;
 
   RootHeartbeat(TickClock clock, MembershipLifecycle.Host host) {
@@ -35,18 +36,28 @@ final class RootHeartbeat {
 
   void beginTick(boolean isCommitStalled) {
     if (!isCommitStalled && clock.getTicksSince(lastCommitTick) <= TICKS_PER_COMMIT) {
-      healthyTickCount++;
+      countTicksAfter(clock.getTick() - 1);
     }
+  }
+
+  private void countTicksAfter(long tick) {
+    healthyTickCount += clock.getTicksSince(Math.max(tick, lastHealthyTick));
+    lastHealthyTick = clock.getTick();
   }
 
   void endTick() {
     if (commitRequested && !commitInFlight) {
       commitRequested = false;
       commitInFlight = true;
+      long startTick = clock.getTick();
       host.commitRoot(
           () -> {
             commitInFlight = false;
             lastCommitTick = clock.getTick();
+            // The large root of an attached log often takes over a tick, with a working store.
+            if (clock.getTicksSince(startTick) < TICKS_PER_COMMIT) {
+              countTicksAfter(startTick);
+            }
           });
     }
   }
