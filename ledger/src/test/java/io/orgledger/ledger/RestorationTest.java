@@ -2,9 +2,11 @@ package io.orgledger.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.ChangeRange;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Entry;
+import io.orgledger.api.EntryChange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.InMemoryCluster;
@@ -20,6 +22,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
+import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.history.Difference;
 import io.orgledger.ledger.history.EventFilter;
 import io.orgledger.ledger.history.EventListing;
@@ -29,11 +32,13 @@ import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
+import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.usage.Usage;
@@ -289,9 +294,9 @@ class RestorationTest {
     assertThat(readUsage()).containsExactly(5L, 0L);
   }
 
-  /** With 1, the restore removes the job; with 3, it makes the job's run due again. */
+  /** With 1, the restore removes the job; with 4, it makes the job's run due again. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 3})
+  @ValueSource(longs = {1, 4})
   void jobDoesNotBillACollectedPeriodAgain(long version) {
     JobDefinition job =
         JobDefinition.newBuilder()
@@ -304,6 +309,10 @@ class RestorationTest {
             .build();
     sendEvent("e1", 5);
     runCommand(Organizations.PAUSE, Empty.INSTANCE);
+    // An edit stores the job's claims, which are otherwise derived from the invoices.
+    runCommand(
+        Jobs.PUT,
+        job.toBuilder().setRunAtMillis(DAY.plus(30, ChronoUnit.DAYS).toEpochMilli()).build());
     runCommand(Jobs.PUT, job);
     runCommand(Organizations.RESUME, Empty.INSTANCE);
     waitUntilPaid();
@@ -336,5 +345,31 @@ class RestorationTest {
     assertThat(codes).startsWith("").endsWith(ErrorCodes.RESTORING);
     assertThat(sendEvent("concurrent-0", 4).status()).isEqualTo(WriteResult.Status.SAVED);
     assertThat(readUsage()).containsExactly(5L, 5L);
+  }
+
+  @Test
+  void transactionRecordsTheOldValueOfAnUncachedEntry() {
+    String largeValue = '"' + "x".repeat(1 << 20) + '"';
+    runCommand(Transactions.APPLY, createPut(largeValue));
+    // A handoff leaves the value in a page that the successor has not cached.
+    Replica successor =
+        cluster.addReplica(builder -> builder.addApplication(Ledger.newApplication()));
+    cluster.stop(replica);
+    successor.submit(ORG, RequestId.random(), Transactions.APPLY, createPut("1")).join();
+    List<EntryChange> entries = new ArrayList<>();
+
+    cluster
+        .getHistoryReader()
+        .scanChanges(
+            ORG, ChangeRange.ofVersionsAfter(1), change -> entries.addAll(change.listEntries()))
+        .join();
+
+    assertThat(entries).singleElement().matches(EntryChange::isOldValueKnown);
+  }
+
+  private static TransactionRequest createPut(String json) {
+    return TransactionRequest.newBuilder()
+        .addOperations(EntryOperation.newBuilder().setName("large").setPutJson(json))
+        .build();
   }
 }

@@ -5,6 +5,7 @@ import static io.orgledger.server.ApiClient.toJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ class HistoryApiTest {
             () -> api.sendWrite("POST", path + "/invoices/i1/void", "").expectStatus(200),
             () -> postEvent("past", "e2", 4, 0))) {
       write.run();
-      states.add(resources.stream().map(resource -> api.getJson(path + resource)).toList());
+      states.add(resources.stream().map(resource -> readState(path + resource)).toList());
     }
 
     JsonNode changes = api.getJson(path + "/changes").get("changes");
@@ -70,7 +71,7 @@ class HistoryApiTest {
       for (String point :
           List.of(
               "as_of_version=" + (index + 1), "as_of=" + changes.get(index).get("time").asText())) {
-        assertThat(resources.stream().map(resource -> api.getJson(path + resource + point)))
+        assertThat(resources.stream().map(resource -> readState(path + resource + point)))
             .as(point)
             .isEqualTo(states.get(index));
       }
@@ -81,6 +82,11 @@ class HistoryApiTest {
         .expectProblem(404, "not_found");
     assertThat(api.getJson(path + "/entries/a?as_of_version=3").get("value").asInt()).isOne();
     assertThat(api.getJson(path + "/usage?as_of_version=0").get("meters")).isEmpty();
+  }
+
+  /** Omits the round, which is the current one. */
+  private JsonNode readState(String path) {
+    return ((ObjectNode) api.getJson(path)).without("round");
   }
 
   private void applyOperations(String org, String operations) {

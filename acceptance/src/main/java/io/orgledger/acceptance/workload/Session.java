@@ -34,6 +34,7 @@ public final class Session {
 
   private static final int JOB_THREAD_COUNT = 2;
   private static final int SCENARIO_THREAD_COUNT = 2;
+  private static final int PAST_READ_ORG_COUNT = 16;
   private static final int FINAL_STORE_READ_COUNT = 4;
 
   private final Deployment deployment;
@@ -210,6 +211,8 @@ public final class Session {
     recorder.setPhase(Phase.FINAL);
     erasureObserver.readFinalStatuses();
     Tasks.runInParallel(orgsWithJobs, this::readListings);
+    Tasks.runInParallel(
+        organizations.getActive().subList(0, PAST_READ_ORG_COUNT), this::readPastState);
     probedOrgs.addAll(organizations.getScenarioOrgs());
     Tasks.runInParallel(probedOrgs, org -> readOrg(Kind.READ_USAGE, org));
   }
@@ -289,6 +292,14 @@ public final class Session {
       Call page = retryingClient.sendRequest(Request.ofRead(Kind.LIST_INVOICES, org, cursor));
       cursor = page.response().path("next_cursor").asText("");
     } while (!cursor.isEmpty());
+  }
+
+  /** Reads a version from the time of the faults. */
+  private void readPastState(String org) {
+    long version = random.nextLong(1 + readOrg(Kind.READ_USAGE, org).getVersion());
+    for (Kind kind : Worker.PAST_KINDS) {
+      retryingClient.sendRequest(Request.ofRead(kind, org, Long.toString(version)));
+    }
   }
 
   private Call readOrg(Kind kind, String org) {

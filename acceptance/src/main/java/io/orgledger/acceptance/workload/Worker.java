@@ -24,9 +24,9 @@ final class Worker {
           Kind.LIST_NEWEST_INVOICES,
           Kind.READ_INVOICE,
           Kind.READ_OWNER);
-  private static final List<Kind> PAST_KINDS =
+  static final List<Kind> PAST_KINDS =
       List.of(Kind.PAST_USAGE, Kind.PAST_ENTRIES, Kind.PAST_INVOICES);
-  private static final int PAST_READ_PERIOD = 20;
+  private static final int PAST_READ_PERIOD = 5;
   private static final int MAX_REPLAY_CANDIDATES = 2000;
   private static final long BILLING_PERIOD_MILLIS = 1000;
 

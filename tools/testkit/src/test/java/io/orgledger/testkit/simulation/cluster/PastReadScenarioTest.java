@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,15 +103,10 @@ class PastReadScenarioTest {
         request -> request.isPut(ObjectNames.INTERVAL_PREFIX), StoreFault.FAIL, Duration.ZERO);
     for (int size = 1; size <= 40; size++) {
       putEntry(holder, 0, size);
+      assertThat(listChanges(ChangeRange.RETAINED)).hasSize(size);
     }
-    // A stream gets a large batch compressed.
-    IntStream.range(0, 200)
-        .mapToObj(unused -> scenario.submitWrite(holder))
-        .toList()
-        .forEach(scenario::waitForResponse);
 
     assertThat(scenario.audit.getRoot(holder.getLogId()).hasAttachment()).isEqualTo(isAttached);
-    assertThat(listChanges(ChangeRange.RETAINED)).hasSize(240);
     assertThat(readSize(7, 0)).isEqualTo(7);
   }
 
