@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class HistoryCommandsTest {
   private static final String ADMIN_FLAG = "--admin-token=test-admin-token";
-  private static final Instant TIME = Instant.now().truncatedTo(ChronoUnit.HOURS);
+  private final Instant time = Instant.now().truncatedTo(ChronoUnit.HOURS);
 
   @TempDir Path directory;
   private TestDeployment deployment;
@@ -61,7 +61,7 @@ class HistoryCommandsTest {
 
   @Test
   void restoreShowsAndAppliesTheDifference() throws Exception {
-    deployment.postEvent("acme", "e1", 1, TIME);
+    deployment.postEvent("acme", "e1", 1, time);
     putEntries("good", 0, 1, "1");
     String at =
         "--at="
@@ -69,7 +69,7 @@ class HistoryCommandsTest {
                 .requestJson("GET", "/v1/orgs/acme/changes", "")
                 .at("/changes/1/time")
                 .asText();
-    deployment.postEvent("acme", "e2", 2, TIME);
+    deployment.postEvent("acme", "e2", 2, time);
     putEntries("bad", 0, 2, "7");
 
     JsonNode preview =
@@ -91,13 +91,13 @@ class HistoryCommandsTest {
     assertThat(restore.err()).contains("typo: not_found");
     assertThat(deployment.requestJson("GET", "/v1/orgs/acme/entries", "").get("entries"))
         .isEqualTo(parseJson("[{'name':'n0','value':1,'entry_version':2}]"));
-    assertThat(deployment.postEvent("acme", "e2", 2, TIME)).isEqualTo("saved");
-    assertThat(deployment.postEvent("acme", "e1", 1, TIME)).isEqualTo("duplicate");
+    assertThat(deployment.postEvent("acme", "e2", 2, time)).isEqualTo("saved");
+    assertThat(deployment.postEvent("acme", "e1", 1, time)).isEqualTo("duplicate");
   }
 
   @Test
   void refusedRestoreChangesNothing() throws Exception {
-    deployment.postEvent("acme", "e1", 1, TIME);
+    deployment.postEvent("acme", "e1", 1, time);
 
     assertThat(deployment.runCommand("restore", "--at-version=0", "acme").err())
         .contains("--admin-token is required");
@@ -118,10 +118,10 @@ class HistoryCommandsTest {
 
   @Test
   void pastReadBeyondTheMemoryLimitCollectsOnlyWhatItReads() throws Exception {
-    deployment.postEvent("acme", "e1", 1, TIME);
+    deployment.postEvent("acme", "e1", 1, time);
     putEntries("first", 0, 1, "1");
     putEntries("second", 0, 200, "2");
-    deployment.postEvent("acme", "e2", 2, TIME);
+    deployment.postEvent("acme", "e2", 2, time);
     PastPoint point = PastPoint.ofVersion(2);
 
     try (var history =
@@ -165,13 +165,13 @@ class HistoryCommandsTest {
 
   @Test
   void exportsOfChangesContinueEachOther() throws Exception {
-    deployment.postEvent("a", "e1", 1, TIME);
-    deployment.postEvent("b", "e1", 1, TIME);
-    deployment.postEvent("a", "e2", 1, TIME);
+    deployment.postEvent("a", "e1", 1, time);
+    deployment.postEvent("b", "e1", 1, time);
+    deployment.postEvent("a", "e2", 1, time);
     assertThat(exportChanges("first.jsonl"))
         .containsExactlyInAnyOrder("a1", "a2", "b1")
         .containsSubsequence("a1", "a2");
-    deployment.postEvent("b", "e2", 1, TIME);
+    deployment.postEvent("b", "e2", 1, time);
     String since = "--since=" + directory.resolve("first.jsonl.manifest");
 
     assertThat(exportChanges("second.jsonl", since)).containsExactly("b2");

@@ -62,8 +62,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RestorationTest {
   private static final String ORG = "acme";
-  private static final Instant DAY =
-      Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
+  private final Instant day = Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
 
   private final List<Webhook> collections = new CopyOnWriteArrayList<>();
   private final InMemoryCluster cluster =
@@ -107,7 +106,7 @@ class RestorationTest {
   }
 
   private WriteResult<Empty> sendEvent(String id, long quantity) {
-    return submitWrite(Usage.newWrite(ORG, id, UsageEvent.of("api", quantity, DAY)));
+    return submitWrite(Usage.newWrite(ORG, id, UsageEvent.of("api", quantity, day)));
   }
 
   private List<Long> readUsage() {
@@ -119,12 +118,12 @@ class RestorationTest {
     return runQuery(Usage.READ, Empty.INSTANCE).version();
   }
 
-  private static InvoiceRequest.Builder createRequest(String id, boolean collects) {
+  private InvoiceRequest.Builder createRequest(String id, boolean collects) {
     return InvoiceRequest.newBuilder()
         .setId(id)
         .setCurrency("USD")
         .setCollect(collects)
-        .setUsageBeforeMillis(DAY.plusSeconds(3600).toEpochMilli())
+        .setUsageBeforeMillis(day.plusSeconds(3600).toEpochMilli())
         .addUnitPrices(UnitPrice.newBuilder().setMeter("api").setPrice("1"));
   }
 
@@ -301,7 +300,7 @@ class RestorationTest {
     JobDefinition job =
         JobDefinition.newBuilder()
             .setId("monthly")
-            .setRunAtMillis(DAY.plusSeconds(3600).toEpochMilli())
+            .setRunAtMillis(day.plusSeconds(3600).toEpochMilli())
             .setInvoice(
                 createRequest("", true)
                     .setUsageBeforeMillis(0)
@@ -312,7 +311,7 @@ class RestorationTest {
     // An edit stores the job's claims, which are otherwise derived from the invoices.
     runCommand(
         Jobs.PUT,
-        job.toBuilder().setRunAtMillis(DAY.plus(30, ChronoUnit.DAYS).toEpochMilli()).build());
+        job.toBuilder().setRunAtMillis(day.plus(30, ChronoUnit.DAYS).toEpochMilli()).build());
     runCommand(Jobs.PUT, job);
     runCommand(Organizations.RESUME, Empty.INSTANCE);
     waitUntilPaid();

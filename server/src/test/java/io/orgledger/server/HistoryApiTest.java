@@ -20,14 +20,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class HistoryApiTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet("admin-token-of-the-test");
 
-  private static final Instant DAY =
-      Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
+  private final Instant day = Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
 
   private final ApiClient api = FLEET.getClient(0);
 
   private void postEvent(String org, String id, int quantity, int minute) {
     JsonNode result =
-        api.postEvents(formatEvent(id, org, "api", quantity, DAY.plusSeconds(60L * minute))).get(0);
+        api.postEvents(formatEvent(id, org, "api", quantity, day.plusSeconds(60L * minute))).get(0);
     assertThat(result.get("status").asText()).isEqualTo("saved");
   }
 
@@ -36,7 +35,7 @@ class HistoryApiTest {
             "POST",
             "/v1/orgs/" + org + "/invoices",
             "{'id':'%s','currency':'USD','usage':{'before':'%s','unit_prices':{'api':1}}}"
-                .formatted(id, DAY.plusSeconds(60L * beforeMinute)))
+                .formatted(id, day.plusSeconds(60L * beforeMinute)))
         .expectStatus(201);
   }
 
@@ -118,7 +117,7 @@ class HistoryApiTest {
         .containsExactly("deferred", "later", "late", "last");
     assertThat(listEventIds("lines", "invoice=fourth&meter=other")).isEmpty();
     assertThat(
-            listEventIds("lines", "from=" + DAY.plusSeconds(360) + "&to=" + DAY.plusSeconds(4200)))
+            listEventIds("lines", "from=" + day.plusSeconds(360) + "&to=" + day.plusSeconds(4200)))
         .containsExactly("deferred", "late", "between");
     api.sendRequest("GET", "/v1/orgs/lines/events?invoice=absent", "")
         .expectProblem(404, "not_found");
@@ -127,13 +126,13 @@ class HistoryApiTest {
   @Test
   void eventsHaveTheirPropertiesAndIncludeThoseOfJobs() {
     api.postEvents(
-        formatEvent("e1", "jobs", "api", "'1.5'", DAY)
+        formatEvent("e1", "jobs", "api", "'1.5'", day)
             .replace("}", ",'properties':{'path':'/ü','bytes':7}}"));
     api.sendWrite(
             "PUT",
             "/v1/orgs/jobs/jobs/seat",
             "{'run_at':'%s','action':{'type':'event','meter':'api','quantity':5}}"
-                .formatted(DAY.minusSeconds(7)))
+                .formatted(day.minusSeconds(7)))
         .expectStatus(200);
     ApiClient.waitUntil(() -> api.getJson("/v1/orgs/jobs/jobs/seat").get("run_count").asInt() == 1);
 
@@ -145,7 +144,7 @@ class HistoryApiTest {
                   'properties':{'path':'/ü','bytes':7}},
                  {'id':null,'meter':'api','quantity':'5','timestamp':'%s','version':3,'properties':{}}]
                 """
-                    .formatted(DAY, DAY.minusSeconds(7))));
+                    .formatted(day, day.minusSeconds(7))));
   }
 
   @Test
@@ -156,8 +155,8 @@ class HistoryApiTest {
     postEvent("windows", "e3", 4, 40 * 60);
     postEvent("windows", "e4", 8, 60);
     postEvent("windows", "before", 16, -1);
-    String path = "/v1/orgs/windows/usage?window=day&timezone=Asia/Kathmandu&from=" + DAY;
-    Instant midnight = DAY.plusSeconds(18 * 3600 + 900);
+    String path = "/v1/orgs/windows/usage?window=day&timezone=Asia/Kathmandu&from=" + day;
+    Instant midnight = day.plusSeconds(18 * 3600 + 900);
     JsonNode expected =
         toJson(
             """
@@ -188,10 +187,10 @@ class HistoryApiTest {
             "/usage?as_of_version=2",
             "/usage?as_of_version=-1",
             "/usage?as_of=yesterday",
-            "/usage?as_of_version=1&as_of=" + DAY,
+            "/usage?as_of_version=1&as_of=" + day,
             "/usage?window=week",
             "/usage?timezone=Mars",
-            "/events?from=" + DAY + "&to=" + DAY.minusSeconds(1),
+            "/events?from=" + day + "&to=" + day.minusSeconds(1),
             "/events?cursor=YQ",
             "/changes?cursor=YQ")) {
       api.sendRequest("GET", path + query, "").expectProblem(400, "invalid");

@@ -94,6 +94,8 @@ class ArchiveScenarioTest {
             readRecords(
                 KeyRange.ofTimes(records.get(9).getTime() + 1, records.get(41).getTime() - 1)))
         .isEqualTo(records.subList(10, 41));
+    // The inputs of a merge are collectable from its commit until its sweep.
+    scenario.world.runFor(Duration.ofSeconds(10));
     assertThat(runFsck()).isEmpty();
   }
 
