@@ -6,7 +6,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.orgledger.emulator.admin.FaultRule.Action;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +79,23 @@ final class Exchange {
   /** Continues on the event loop. Any thread may call this. */
   void submitStep(Step step) {
     eventLoop.execute(() -> runStep(step));
+  }
+
+  /** Runs {@code computation} on {@code executor}, and {@code next} on the event loop. */
+  <T> void computeOn(Executor executor, Supplier<T> computation, Consumer<T> next) {
+    Object unused =
+        CompletableFuture.supplyAsync(computation, executor)
+            .whenComplete(
+                (result, failure) ->
+                    submitStep(
+                        () -> {
+                          if (failure != null) {
+                            throw failure.getCause() instanceof S3Exception refusal
+                                ? refusal
+                                : new IllegalStateException(failure.getCause());
+                          }
+                          next.accept(result);
+                        }));
   }
 
   /** Continues after {@code delayMillis}, as if the request arrived only then. Thread-safe. */

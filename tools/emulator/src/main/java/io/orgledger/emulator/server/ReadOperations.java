@@ -19,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  * GetObject, HeadObject and ListObjectsV2. A read takes effect when it arrives, so its result is as
  * stale as linearizability allows when the simulated latency ends.
  */
-record ReadOperations(Storage storage, RuntimeSettings settings, Executor largeReadExecutor) {
+record ReadOperations(Storage storage, RuntimeSettings settings, Executor workerExecutor) {
   // A smaller read costs less than the two thread switches that would take it off the event loop.
   private static final int MAX_INLINE_READ_BYTES = 256 << 10;
 
+  /** A full page takes milliseconds. On the event loop, listings would delay puts, unlike in S3. */
   void listObjects(Exchange exchange, S3Request request) {
-    FullHttpResponse response =
-        new ObjectListing(request, settings.behavior.listPageSize()).createResponse(storage);
-    setLatency(exchange, response.content().readableBytes());
-    exchange.sendResponse(response);
+    var listing = new ObjectListing(request, settings.behavior.listPageSize());
+    exchange.computeOn(
+        workerExecutor,
+        () -> listing.createResponse(storage),
+        response -> {
+          setLatency(exchange, response.content().readableBytes());
+          exchange.sendResponse(response);
+        });
   }
 
   void getObject(Exchange exchange, S3Request request, boolean isHead) throws IOException {
@@ -54,7 +59,7 @@ record ReadOperations(Storage storage, RuntimeSettings settings, Executor largeR
       sendBody(exchange, request, entry, range, storage.readBody(entry, offset, length));
       return;
     }
-    largeReadExecutor.execute(
+    workerExecutor.execute(
         () -> {
           try {
             ByteBuf body = storage.readBody(entry, offset, length);

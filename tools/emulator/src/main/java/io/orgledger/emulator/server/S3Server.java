@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Listens on a socket and serves one {@link Storage}, which it owns. */
 public final class S3Server implements Closeable {
-  private static final int LARGE_READ_THREAD_COUNT = 4;
+  private static final int WORKER_THREAD_COUNT = 4;
 
   private final Storage storage;
 
@@ -38,9 +38,9 @@ public final class S3Server implements Closeable {
   private final EventLoopGroup eventLoops;
   private final ChannelGroup channels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
-  private final ExecutorService largeReadExecutor =
+  private final ExecutorService workerExecutor =
       Executors.newFixedThreadPool(
-          LARGE_READ_THREAD_COUNT, new DefaultThreadFactory("emulator-read", true));
+          WORKER_THREAD_COUNT, new DefaultThreadFactory("emulator-worker", true));
   private final InetSocketAddress address;
 
   public S3Server(ServerOptions options, Storage storage) throws IOException {
@@ -76,8 +76,8 @@ public final class S3Server implements Closeable {
             options.bucket(),
             options.zone(),
             sessions,
-            new ReadOperations(storage, settings, largeReadExecutor),
-            new WriteOperations(storage, settings),
+            new ReadOperations(storage, settings, workerExecutor),
+            new WriteOperations(storage, settings, workerExecutor),
             settings,
             faults,
             counters,
@@ -122,7 +122,7 @@ public final class S3Server implements Closeable {
     } finally {
       acceptor.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
       eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-      largeReadExecutor.shutdown();
+      workerExecutor.shutdown();
     }
   }
 }

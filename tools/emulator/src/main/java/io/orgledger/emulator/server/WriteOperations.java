@@ -9,14 +9,18 @@ import io.orgledger.emulator.storage.Mutation;
 import io.orgledger.emulator.storage.Mutation.Outcome;
 import io.orgledger.emulator.storage.Storage;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** PutObject, DeleteObject and DeleteObjects. */
-record WriteOperations(Storage storage, RuntimeSettings settings) {
+record WriteOperations(Storage storage, RuntimeSettings settings, Executor workerExecutor) {
   private static final long MIN_COMMIT_LEAD_NANOS = 1_000_000;
   private static final int COMMIT_LEAD_NANOS_PER_BYTE = 3;
+
+  /** MD5 takes about 2 ms for this much, which the event loop's other requests would wait for. */
+  private static final int MAX_INLINE_DIGEST_BYTES = 1 << 20;
 
   void putObject(Exchange exchange, S3Request request, ByteBuf payload) {
     String ifNoneMatch = request.getHeader(HttpHeaderNames.IF_NONE_MATCH);
@@ -24,7 +28,17 @@ record WriteOperations(Storage storage, RuntimeSettings settings) {
       throw new S3Exception(
           S3Error.NOT_IMPLEMENTED, "If-None-Match on a PUT must be *, got " + ifNoneMatch);
     }
-    BodyDigest digest = BodyDigest.compute(payload);
+    if (payload.readableBytes() <= MAX_INLINE_DIGEST_BYTES) {
+      submitPut(exchange, request, payload, BodyDigest.compute(payload));
+    } else {
+      exchange.computeOn(
+          workerExecutor,
+          () -> BodyDigest.compute(payload),
+          digest -> submitPut(exchange, request, payload, digest));
+    }
+  }
+
+  private void submitPut(Exchange exchange, S3Request request, ByteBuf payload, BodyDigest digest) {
     if (request.isForDirectoryBucket()) {
       if (request.getHeader(HttpHeaderNames.CONTENT_MD5) != null) {
         throw new S3Exception(
@@ -41,7 +55,8 @@ record WriteOperations(Storage storage, RuntimeSettings settings) {
             payload.retain(),
             digest,
             filterIfMatch(request.getHeader(HttpHeaderNames.IF_MATCH)),
-            ifNoneMatch != null && !settings.behavior.ignoreIfNoneMatch(),
+            request.getHeader(HttpHeaderNames.IF_NONE_MATCH) != null
+                && !settings.behavior.ignoreIfNoneMatch(),
             createCallback(exchange, 200));
     scheduleCommit(exchange, payload.readableBytes(), () -> storage.submit(put));
   }
