@@ -40,12 +40,16 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * One shard behind the HTTP API of a {@link StoreDialect}: its connections, timeouts, clock and
- * counters. Any thread may call it; signing, I/O and parsing run on the store thread.
+ * counters. Any thread may call it; signing, I/O and parsing run on the store thread, unless they
+ * take long.
  */
 public final class HttpObjectStore implements ObjectStore {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final long OBJECT_TIMEOUT_MILLIS = 3_000;
   private static final long BATCH_TIMEOUT_MILLIS = 10_000;
+
+  /** About 150 names. A full page takes milliseconds to parse, which commits would wait for. */
+  private static final int MAX_INLINE_LIST_BYTES = 32 << 10;
 
   /** Shorter than S3's idle timeout of 5 s, so that a request does not race the close. */
   private static final int KEEP_ALIVE_SECONDS = 4;
@@ -335,14 +339,17 @@ public final class HttpObjectStore implements ObjectStore {
       return dialect
           .signRequest(call.request(), call.body(), request.kind() == ObjectKind.ROOT)
           .compose(signed -> exchange.sendRequest(signed, hedgeKey, call.body(), timeoutMillis))
-          .map(
+          .compose(
               reply -> {
                 clock.recordDate(
                     reply.headers().get(HttpHeaders.DATE), startNanos, loop.getNanos());
                 receivedBytes = reply.body().size();
                 isFramed = reply.isFramed();
                 dialect.checkReply(reply);
-                return call.parser().apply(reply);
+                return request.method() == Method.LIST && receivedBytes > MAX_INLINE_LIST_BYTES
+                    ? context.executeBlocking(
+                        () -> call.parser().apply(reply), /* ordered= */ false)
+                    : Future.succeededFuture(call.parser().apply(reply));
               });
     }
 
