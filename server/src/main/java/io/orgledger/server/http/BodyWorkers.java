@@ -80,12 +80,11 @@ public final class BodyWorkers implements AutoCloseable {
   }
 
   private int getPauseFactor(SizeClass sizeClass) {
-    if (sizeClass.equals(large)) {
-      // Even without other requests, these values would pile up in the core.
-      return 1;
+    if (!sizeClass.equals(batches) && System.nanoTime() - smallRequestNanos < SHARED_PERIOD_NANOS) {
+      return SHARED_PAUSE_FACTOR;
     }
-    boolean isShared = System.nanoTime() - smallRequestNanos < SHARED_PERIOD_NANOS;
-    return sizeClass.equals(medium) && isShared ? SHARED_PAUSE_FACTOR : 0;
+    // Even without other requests, large bodies would pile up in the core.
+    return sizeClass.equals(large) ? 1 : 0;
   }
 
   @Override
