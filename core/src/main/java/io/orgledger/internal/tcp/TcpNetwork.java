@@ -53,6 +53,12 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
   private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
 
+  /**
+   * A seal waits for a close reply, and the second connection is rarely open by then. Below this
+   * size are the batches after which a holder commits its root.
+   */
+  private static final int MIN_BULK_CLOSE_REPLY_BYTES = 512 << 10;
+
   /** The heap of a connection with TLS. A heap of 512 MB allows 1,600 concurrent handshakes. */
   private static final int HANDSHAKE_BYTES = 16 << 10;
 
@@ -191,7 +197,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   private static boolean isBulk(PeerMessage message) {
-    return message.hasOwnership() && message.getSerializedSize() >= MIN_BULK_MESSAGE_BYTES;
+    boolean isCloseReply = message.getOwnership().getStream().hasCloseReply();
+    return message.hasOwnership()
+        && message.getSerializedSize()
+            >= (isCloseReply ? MIN_BULK_CLOSE_REPLY_BYTES : MIN_BULK_MESSAGE_BYTES);
   }
 
   /** Returns null unless {@code message} has one forward or one answer, and nothing else. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.harness.FreePorts;
@@ -306,6 +307,29 @@ class TcpNetworkTest {
     otherFrames.release();
     assertThat(receiver.events.take().equals(large)).isTrue();
     assertThat(getDroppedCount(sender)).isEqualTo(1);
+  }
+
+  @Test
+  void sendsCloseReplyOnEstablishedConnection() throws Exception {
+    TestPeer sender = createPeer(bucket, null, false);
+    TestPeer receiver = createPeer(bucket, null, false);
+    List<NetSocket> proxiedSockets = new CopyOnWriteArrayList<>();
+    String proxyAddress = receiver.startProxy(proxiedSockets, UnaryOperator.identity());
+    sender.sendMessages(proxyAddress, List.of(createMessage(1)));
+    receiver.events.take();
+    int socketCount = proxiedSockets.size();
+    PeerMessage.Builder reply = PeerMessage.newBuilder();
+    reply
+        .getOwnershipBuilder()
+        .getStreamBuilder()
+        .getCloseReplyBuilder()
+        .addBatchesBuilder()
+        .setRecords(ByteString.copyFrom(new byte[300_000]));
+
+    sender.sendMessages(proxyAddress, List.of(reply.build()));
+
+    assertThat(receiver.events.take().equals(reply.build())).isTrue();
+    assertThat(proxiedSockets).hasSize(socketCount);
   }
 
   @Test
