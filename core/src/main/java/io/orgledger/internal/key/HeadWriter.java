@@ -9,6 +9,7 @@ import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.head.NextRound;
 import io.orgledger.internal.history.ChangeLog;
 import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.routing.Router;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the waiting writes that the head put of a takeover saves, so that they need no commit
- * (safety rule 22). Any outcome other than a new write is discarded, and its call runs again once
- * the key is held.
+ * (safety rule 22). A duplicate of a write that the ended round has saved is answered at once (rule
+ * 1). Any other outcome is discarded, and its call runs again once the key is held.
  */
 public final class HeadWriter {
   /** Bounds the growth of a head, and the results that wait for its put. */
@@ -87,7 +88,8 @@ public final class HeadWriter {
         return null;
       }
       long firstNanos = scheduler.getNanos();
-      for (Call call : calls) {
+      // The callback of an answer may add a call.
+      for (Call call : List.copyOf(calls)) {
         if (!call.isWrite() || call.isAnswered()) {
           continue;
         }
@@ -112,9 +114,22 @@ public final class HeadWriter {
           resultBytes += completed.response().getResult().size();
         } else if (completed.response().getStatus() != Status.STATUS_DUPLICATE) {
           return null;
+        } else if (isIndependentOfNextRound(completed.response())) {
+          router.completeCall(call, completed.response());
         }
       }
       return null;
+    }
+
+    /**
+     * The writes in flight at a crash are the slowest of its failover, and most are such
+     * duplicates. An unsaved write may be its original or an erasure, and a duplicate whose id
+     * record has no round has the next round in its response.
+     */
+    private boolean isIndependentOfNextRound(Response duplicate) {
+      return outcomes.isEmpty()
+          && duplicate.getRound() < next.getRound()
+          && !OutcomeCommitter.hasErasableContent(duplicate);
     }
 
     private boolean fitsHead(long writeBytes) {

@@ -84,7 +84,7 @@ final class OutcomeCommitter {
   }
 
   /** Such a duplicate is confirmed like a read, since a later holder may have erased the key. */
-  private static boolean hasErasableContent(Response duplicate) {
+  static boolean hasErasableContent(Response duplicate) {
     return !duplicate.getResult().isEmpty() || duplicate.getRejected();
   }
 
