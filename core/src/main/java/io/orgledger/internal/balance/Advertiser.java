@@ -131,7 +131,10 @@ public final class Advertiser {
             .build();
     WeightController.Fleet fleet = describeFleet();
     LoadClass loadClass =
-        classifier.finishPeriod(period, fleet.computeMedian(LoadReport::getCpuPercent));
+        classifier.finishPeriod(
+            period,
+            fleet.computeMedian(LoadReport::getCpuPercent),
+            fleet.computeMedian(LoadReport::getQueueDelayMicros));
     if (loadClass == LoadClass.BUSY && intended.loadClass() != LoadClass.BUSY) {
       weights.onBecameBusy();
     }

@@ -36,9 +36,10 @@ final class LoadClassifier {
   private double peerCpuPercent;
   private int lowPeriodCount;
 
-  /** Returns the class after one more period. {@code peerPercent} is 0 without peers. */
-  LoadClass finishPeriod(LoadSampler.Period period, int peerPercent) {
-    int ownPercent = Math.max(period.loadPercent(), period.isDelayed() ? DELAYED_PERCENT : 0);
+  /** Returns the class after one more period. The peers' medians are 0 without peers. */
+  LoadClass finishPeriod(LoadSampler.Period period, int peerPercent, int peerDelayMicros) {
+    boolean isDelayed = period.isDelayed() && period.meanDelayMicros() > 2L * peerDelayMicros;
+    int ownPercent = Math.max(period.loadPercent(), isDelayed ? DELAYED_PERCENT : 0);
     double sampleWeight = ownPercent >= SATURATED_PERCENT ? 1 : SAMPLE_WEIGHT;
     cpuPercent += sampleWeight * (ownPercent - cpuPercent);
     peerCpuPercent += sampleWeight * (peerPercent - peerCpuPercent);

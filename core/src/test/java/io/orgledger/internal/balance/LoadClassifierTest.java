@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class LoadClassifierTest {
   private final LoadClassifier classifier = new LoadClassifier();
   private int delayMicros;
+  private int peerDelayMicros;
 
   @Test
   void staysNormalAtEveryLoadThatItsPeersShare() {
@@ -45,13 +46,22 @@ class LoadClassifierTest {
         .containsExactly(LoadClass.NORMAL, LoadClass.NORMAL, LoadClass.BUSY);
   }
 
+  @Test
+  void staysNormalAtDelayThatItsPeersShare() {
+    delayMicros = 15_000;
+    peerDelayMicros = 10_000;
+
+    assertThat(runPeriods(20, 78, 80)).containsOnly(LoadClass.NORMAL);
+  }
+
   private List<LoadClass> runPeriods(int count, int ownPercent, int peerPercent) {
     return IntStream.range(0, count)
         .mapToObj(
             unused ->
                 classifier.finishPeriod(
                     new LoadSampler.Period(1, delayMicros, 0, /* cpuPercent= */ 5, ownPercent),
-                    peerPercent))
+                    peerPercent,
+                    peerDelayMicros))
         .toList();
   }
 }
