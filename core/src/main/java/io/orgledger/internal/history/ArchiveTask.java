@@ -74,6 +74,11 @@ final class ArchiveTask {
     }
   }
 
+  /** Cancels the requests that are still running, whose failures would start another attempt. */
+  void finish() {
+    lifetime.close();
+  }
+
   <T> void invoke(Callback<T> callback, T value) {
     try {
       if (store.isActive()) {

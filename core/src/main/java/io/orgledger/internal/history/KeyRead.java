@@ -53,7 +53,17 @@ final class KeyRead {
     this.pageBytes = pageBytes;
     this.listing = listing;
     this.stored = stored;
-    this.callback = callback;
+    this.callback =
+        result -> {
+          boolean continues =
+              callback.receiveResult(result)
+                  && result instanceof ArchiveResult.KeyRecords page
+                  && !page.isComplete();
+          if (!continues) {
+            task.finish();
+          }
+          return continues;
+        };
     long keyHash = Text.computeHash(latest.key());
     filter =
         new ChangeFilter(

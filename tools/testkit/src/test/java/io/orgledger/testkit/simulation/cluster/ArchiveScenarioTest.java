@@ -100,6 +100,31 @@ class ArchiveScenarioTest {
   }
 
   @Test
+  void answersOnceIfPrefetchFailsAfterTheResult() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    for (int count = 0; count < 2; count++) {
+      scenario.saveWrites(holder, 1);
+      waitForIngest();
+    }
+    String secondFileName =
+        HistoryNames.getPartitionPrefix(PARTITION) + getManifest().getRuns(1).getFiles(0).getName();
+    scenario.store.getObjects().remove(secondFileName);
+    scenario.store.addRule(
+        request -> request.name().equals(secondFileName), StoreFault.NONE, Duration.ofSeconds(1));
+    KeyPosition latest = loadPosition();
+    List<ArchiveResult> results = new ArrayList<>();
+
+    this.<ArchiveResult>runOnReader(
+        (store, callback) ->
+            new ArchiveReader(scenario.cluster.getReaderProcess(), store)
+                .readKey(
+                    latest, KeyRange.ofVersions(0, 1), 1 << 20, callback.andThen(results::add)));
+    scenario.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(results).singleElement().isInstanceOf(ArchiveResult.KeyRecords.class);
+  }
+
+  @Test
   void archivesWritesOfCrashedHolderFromItsRoot() {
     SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
     scenario.startReplica("b");
@@ -402,6 +427,14 @@ class ArchiveScenarioTest {
   }
 
   private ArchiveResult readKey(KeyRange range) {
+    KeyPosition latest = loadPosition();
+    return runOnReader(
+        (store, callback) ->
+            new ArchiveReader(scenario.cluster.getReaderProcess(), store)
+                .readKey(latest, range, Long.MAX_VALUE, callback));
+  }
+
+  private KeyPosition loadPosition() {
     SimulatedProcess process = scenario.cluster.getReaderProcess();
     var memory = new MemoryBudget(1 << 30).getAccount("read", MemoryBudget.Priority.LOAD);
     StoredKeyLoader.Result loaded =
@@ -413,10 +446,7 @@ class ArchiveScenarioTest {
                             process, store, store, new Metrics(), StateSettings.DEFAULT))
                     .load(KEY, new ReadReservation(memory, process), callback));
     var key = (StoredKeyLoader.Loaded) loaded;
-    KeyPosition latest = KeyPosition.of(KEY, key.state(), key.isLastChangeInHead());
-    return runOnReader(
-        (store, callback) ->
-            new ArchiveReader(process, store).readKey(latest, range, Long.MAX_VALUE, callback));
+    return KeyPosition.of(KEY, key.state(), key.isLastChangeInHead());
   }
 
   private ArchiveResult readPartition(PartitionCursor cursor) {
