@@ -7,7 +7,9 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.execution.ClusterStatus;
 import io.orgledger.internal.execution.OperationRunner;
+import io.orgledger.internal.execution.Submitter;
 import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.history.ArchiveMaintainer;
 import io.orgledger.internal.key.KeyTable;
@@ -19,7 +21,6 @@ import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
-import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PrefetchHint;
@@ -79,7 +80,8 @@ public final class LogEngine {
   private final Poller poller;
   private final Metrics metrics;
   private final MemoryBudget memory;
-  private final Supplier<ClusterRecord> clusterRecord;
+  private final ClusterStatus cluster;
+  private final Submitter submitter = this::routeRequest;
   private @Nullable OpenLog current;
   private Reachability reachability = Reachability.getDefaultInstance();
   private View previousView = View.EMPTY;
@@ -146,7 +148,7 @@ public final class LogEngine {
     this.settings = settings;
     this.metrics = metrics;
     this.memory = memory;
-    clusterRecord = runner::getClusterRecord;
+    cluster = runner.getCluster();
     this.runner = runner;
     metrics.setMemoryBudget(memory);
     poller = new Poller(scheduler, () -> stopped);
@@ -231,7 +233,7 @@ public final class LogEngine {
             metrics,
             new WriterListener());
     writer.setReachability(reachability);
-    writer.getChanges().setClusterRecord(clusterRecord);
+    writer.getChanges().setClusterRecord(cluster.clusterRecord());
     KeyTable keys = keyTables.createTable(writer, self.name(), membership::getView);
     TransferCoordinator mover = moverFactory.apply(writer, keys);
     current = new OpenLog(writer, keys, mover);
@@ -352,6 +354,10 @@ public final class LogEngine {
 
   /** See {@link ReplicaProtocol#submit}. */
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    cluster.causalFloor().submit(submitter, request, timeoutNanos, callback);
+  }
+
+  private void routeRequest(Request request, long timeoutNanos, Consumer<Response> callback) {
     router.submit(request, timeoutNanos, callback);
   }
 

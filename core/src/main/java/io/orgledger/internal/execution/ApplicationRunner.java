@@ -11,7 +11,6 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
-import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.quarantine.QuarantineTable;
@@ -124,8 +123,8 @@ public final class ApplicationRunner implements OperationRunner {
   }
 
   @Override
-  public ClusterRecord getClusterRecord() {
-    return cluster.clusterRecord().get();
+  public ClusterStatus getCluster() {
+    return cluster;
   }
 
   @Override

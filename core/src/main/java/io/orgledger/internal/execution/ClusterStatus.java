@@ -11,4 +11,10 @@ import java.util.function.Supplier;
  *     imported
  */
 public record ClusterStatus(
-    Supplier<ClusterRecord> clusterRecord, Supplier<FeatureLevel> featureLevel) {}
+    Supplier<ClusterRecord> clusterRecord,
+    Supplier<FeatureLevel> featureLevel,
+    CausalFloor causalFloor) {
+  public ClusterStatus(Supplier<ClusterRecord> clusterRecord, Supplier<FeatureLevel> featureLevel) {
+    this(clusterRecord, featureLevel, new CausalFloor());
+  }
+}

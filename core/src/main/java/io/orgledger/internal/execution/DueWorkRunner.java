@@ -78,7 +78,7 @@ final class DueWorkRunner {
         continue;
       }
       if (dispatcher.requestGrant(key, entry)) {
-        Runnable afterSave = startAttempt(transaction, due.id(), entry, round, submitter);
+        Runnable afterSave = startAttempt(transaction, state, due.id(), entry, round, submitter);
         return createSavedOutcome(round, state, afterSave);
       }
       awaitsPermit = true;
@@ -125,6 +125,7 @@ final class DueWorkRunner {
   /** Returns the action that calls the handler, or null if the write starts no attempt. */
   private @Nullable Runnable startAttempt(
       StateTransaction transaction,
+      KeyState state,
       String id,
       StoredOutboxEntry entry,
       long round,
@@ -134,7 +135,16 @@ final class DueWorkRunner {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;
     }
-    return dispatcher.reserve(attempt, submitter);
+    if (attempt.binding().outbox().hasExternalReceiver()
+        || cluster.clusterRecord().get().getStandbysCount() == 0) {
+      return dispatcher.reserve(attempt, submitter);
+    }
+    CausalFloor floor = cluster.causalFloor();
+    floor.addCause(state.getChangeTime());
+    return dispatcher.reserve(
+        attempt,
+        (report, timeoutNanos, callback) ->
+            floor.submit(submitter, report, timeoutNanos, callback));
   }
 
   private static Completed createSavedOutcome(

@@ -40,6 +40,6 @@ public record ExecutionSettings(
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
-        new ClusterStatus(cluster.clusterRecord(), supplier));
+        new ClusterStatus(cluster.clusterRecord(), supplier, cluster.causalFloor()));
   }
 }

@@ -1,7 +1,6 @@
 package io.orgledger.internal.execution;
 
 import io.orgledger.internal.page.PagePins;
-import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.quarantine.QuarantineTable;
@@ -34,9 +33,8 @@ public interface OperationRunner {
 
   QuarantineTable getQuarantine();
 
-  /** Returns the {@code cluster} object as it was last read. */
-  default ClusterRecord getClusterRecord() {
-    return ClusterRecord.getDefaultInstance();
+  default ClusterStatus getCluster() {
+    return ExecutionSettings.DEFAULT.cluster();
   }
 
   /** The outbox attempts of this replica, which outlast the handoff of their keys. */
