@@ -318,6 +318,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Checkpoints made a scan pin the deleted leaves again](fixed/state/checkpoints-repin-deleted-leaves.md)
 - [A transaction with 1,000 conditions on values of 2 to 32 KiB got a saved 422](fixed/state/conditions-pin-leaves.md)
 - [Timed-out waits for memory stayed queued](fixed/state/expired-memory-waiters.md)
+- [One damaged object blocked the erasures of other keys](fixed/state/damage-blocks-erasures.md)
 - [An expired answer outlived an erasure of format 1](fixed/state/expired-results-kept.md)
 - [Keys whose checkpoints failed stopped the other keys](fixed/state/failing-checkpoints-stop-other-keys.md)
 - [Loads of failing pages held the memory of other keys' reads](fixed/state/failing-pages-hold-memory.md)

@@ -1,14 +1,18 @@
 package io.orgledger.internal.history;
 
 import io.orgledger.internal.proto.BlockIndex;
+import io.orgledger.internal.proto.ChangeBounds;
 import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -60,8 +64,29 @@ final class ChangeSource {
     return source;
   }
 
-  /** Opens a source for each of {@code runs} that {@code filter} overlaps. */
+  /** Like {@link #openRemainingRecords}, but fails if records that match may have been lost. */
   static void openRuns(
+      ArchiveTask task,
+      StoredManifest stored,
+      List<ChangeRun> runs,
+      ChangeFilter filter,
+      int totalRangeBytes,
+      ArchiveTask.Callback<List<ChangeSource>> callback) {
+    Optional<ChangeBounds> lost = stored.listLostRanges(filter).stream().findFirst();
+    if (lost.isEmpty()) {
+      openRemainingRecords(task, stored, runs, filter, totalRangeBytes, callback);
+    } else {
+      task.fail(
+          /* isStale= */ false,
+          "object %s: records up to %s were lost with a damaged file"
+              .formatted(
+                  HistoryNames.getManifestName(stored.partition()),
+                  Instant.EPOCH.plus(lost.get().getMaxTime(), ChronoUnit.MICROS)));
+    }
+  }
+
+  /** Opens a source for each of {@code runs} that {@code filter} overlaps. */
+  static void openRemainingRecords(
       ArchiveTask task,
       StoredManifest stored,
       List<ChangeRun> runs,

@@ -24,6 +24,9 @@ public final class InboxWindow {
   private final StoredManifest inbox;
   private final ChangeRun window;
 
+  /** Unless {@code isLast}, the key of the last record may have further ones in the next page. */
+  public record Page(List<ChangeRecord> records, boolean isLast) {}
+
   /** Opens the windows of one standby. */
   public static final class Reader {
     private final Scheduler scheduler;
@@ -99,15 +102,20 @@ public final class InboxWindow {
    * Passes pages of about {@code pageBytes} to {@code consumer}, with the task that reads the next.
    * The records are in the order of key hash and time, so few keys are in several pages.
    */
-  public void readPages(
-      long pageBytes, BiConsumer<List<ChangeRecord>, Runnable> consumer, Runnable onRead) {
-    openSources(window, sources -> readPage(sources, pageBytes, consumer, onRead));
+  public void readPages(long pageBytes, BiConsumer<Page, Runnable> consumer, Runnable onRead) {
+    ChangeSource.openRuns(
+        inboxTask,
+        inbox,
+        inbox.manifest().getRunsList(),
+        createFilter(window),
+        READ_AHEAD_BYTES,
+        sources -> readPage(sources, pageBytes, consumer, onRead));
   }
 
   private void readPage(
       List<ChangeSource> sources,
       long pageBytes,
-      BiConsumer<List<ChangeRecord>, Runnable> consumer,
+      BiConsumer<Page, Runnable> consumer,
       Runnable onRead) {
     var collector = new RecordCollector(pageBytes, record -> true, record -> false);
     ChangeMerge.mergeSources(
@@ -120,7 +128,7 @@ public final class InboxWindow {
                 collector.records,
                 records ->
                     consumer.accept(
-                        records,
+                        new Page(records, result.isComplete()),
                         result.isComplete()
                             ? onRead
                             : () -> readPage(sources, pageBytes, consumer, onRead))));
@@ -149,11 +157,15 @@ public final class InboxWindow {
         window.toBuilder()
             .setAfterTime(Math.max(window.getAfterTime(), archive.manifest().getEndTime()))
             .build();
-    openSources(
-        missing,
+    ChangeSource.openRemainingRecords(
+        inboxTask,
+        inbox,
+        inbox.manifest().getRunsList(),
+        createFilter(missing),
+        READ_AHEAD_BYTES,
         sources ->
             new RunCopy(inboxTask, update, settings)
-                .copyWindow(missing, sources, () -> update.commit(unused -> onAdded.run())));
+                .copyWindow(inbox, missing, sources, () -> update.commit(unused -> onAdded.run())));
   }
 
   /**
@@ -182,13 +194,7 @@ public final class InboxWindow {
         });
   }
 
-  private void openSources(ChangeRun range, ArchiveTask.Callback<List<ChangeSource>> callback) {
-    ChangeSource.openRuns(
-        inboxTask,
-        inbox,
-        inbox.manifest().getRunsList(),
-        ChangeFilter.ofTimes(range.getAfterTime(), range.getEndTime()),
-        READ_AHEAD_BYTES,
-        callback);
+  private static ChangeFilter createFilter(ChangeRun range) {
+    return ChangeFilter.ofTimes(range.getAfterTime(), range.getEndTime());
   }
 }

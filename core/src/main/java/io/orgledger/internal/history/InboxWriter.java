@@ -175,7 +175,7 @@ public final class InboxWriter {
             ChangeRun window = maxWindow.toBuilder().setEndTime(tail.endTime()).build();
             ChangeFilter filter = ChangeFilter.ofTimes(window.getAfterTime(), window.getEndTime());
             // Unlike a partition read, this returns the records before a pending erasure.
-            ChangeSource.openRuns(
+            ChangeSource.openRemainingRecords(
                 sourceTask,
                 source,
                 source.manifest().getRunsList(),
@@ -200,10 +200,11 @@ public final class InboxWriter {
       var copy = new RunCopy(sourceTask, update, settings);
       Runnable finish = () -> finish(window.getEndTime(), hasMore);
       copy.copyWindow(
+          source,
           window,
           sources,
           () -> {
-            if (copy.hasRecords() || skipsExpired) {
+            if (copy.hasChanges() || skipsExpired) {
               commitUpdate(update, finish);
             } else {
               finish.run();

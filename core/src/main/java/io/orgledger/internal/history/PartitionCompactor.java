@@ -84,9 +84,13 @@ final class PartitionCompactor {
 
   static void dropRuns(ManifestUpdate update, List<ChangeRun> expired, Runnable onDropped) {
     List<ChangeRun> runs = update.base.manifest().getRunsList();
+    long startTime = expired.get(expired.size() - 1).getEndTime();
     update
         .next
-        .setStartTime(expired.get(expired.size() - 1).getEndTime())
+        .setStartTime(startTime)
+        .clearLostRanges()
+        .addAllLostRanges(
+            update.base.listLostRanges(ChangeFilter.ofTimes(startTime, Long.MAX_VALUE)))
         .setHasExpiredRuns(true)
         .clearRuns()
         .addAllRuns(runs.subList(expired.size(), runs.size()));
@@ -155,7 +159,7 @@ final class PartitionCompactor {
                     onAdvanced.run();
                   }
                 });
-    ChangeSource.openRuns(
+    ChangeSource.openRemainingRecords(
         update.task,
         update.base,
         update.base.manifest().getRunsList(),

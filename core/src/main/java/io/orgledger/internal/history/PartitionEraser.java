@@ -8,6 +8,8 @@ import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,7 +110,7 @@ final class PartitionEraser {
     }
     var sink = new ErasingSink();
     ChangeMerge.mergeSources(
-        task,
+        new ArchiveTask(task.scheduler, task.store, failure -> salvageFile(file, callback)),
         List.of(
             ChangeSource.ofFiles(
                 update.base.partition(), List.of(file), ChangeFilter.ALL, Integer.MAX_VALUE)),
@@ -121,6 +123,27 @@ final class PartitionEraser {
             callback.accept(List.of(file));
           }
         });
+  }
+
+  /**
+   * Replaces a file that cannot be read, since its damaged blocks may have erased records. If
+   * another update has deleted the file, this one is not committed.
+   */
+  private void salvageFile(ChangeFile file, Consumer<List<ChangeFile>> callback) {
+    var sink = new ErasingSink();
+    task.store.get(
+        GetRequest.of(update.base.getObjectName(file.getName())),
+        result ->
+            task.compute(
+                () ->
+                    FileSalvage.readIntactRecords(
+                        file,
+                        result instanceof Found found ? found.body() : ByteString.EMPTY,
+                        sink),
+                lostRanges -> {
+                  update.next.addAllLostRanges(lostRanges).addDroppedNames(file.getName());
+                  update.uploadFiles(sink.builder, callback::accept);
+                }));
   }
 
   private boolean isErased(ByteString key, long time) {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.history;
 
+import io.orgledger.internal.proto.ChangeBounds;
 import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
@@ -21,6 +22,7 @@ final class RunCopy {
   private final ManifestUpdate update;
   private final HistorySettings settings;
   private final List<ChangeFile> files = new ArrayList<>();
+  private boolean hasLostRanges;
 
   RunCopy(ArchiveTask sourceTask, ManifestUpdate update, HistorySettings settings) {
     this.sourceTask = sourceTask;
@@ -52,8 +54,19 @@ final class RunCopy {
     return window.build();
   }
 
-  /** Copies the records of {@code sources}, which are all of {@code window}. */
-  void copyWindow(ChangeRun window, List<ChangeSource> sources, Runnable onCopied) {
+  /**
+   * Copies the records of {@code sources}, which are all that {@code source} has in {@code window}.
+   */
+  void copyWindow(
+      StoredManifest source, ChangeRun window, List<ChangeSource> sources, Runnable onCopied) {
+    List<ChangeBounds> lostRanges =
+        source.listLostRanges(ChangeFilter.ofTimes(window.getAfterTime(), window.getEndTime()));
+    hasLostRanges = !lostRanges.isEmpty();
+    update.next.addAllLostRanges(lostRanges);
+    copyRecords(window, sources, onCopied);
+  }
+
+  private void copyRecords(ChangeRun window, List<ChangeSource> sources, Runnable onCopied) {
     var sink = new CopyingSink();
     ChangeMerge.mergeSources(
         sourceTask,
@@ -66,13 +79,13 @@ final class RunCopy {
                   if (result.isComplete()) {
                     addRun(window, onCopied);
                   } else {
-                    copyWindow(window, sources, onCopied);
+                    copyRecords(window, sources, onCopied);
                   }
                 }));
   }
 
-  boolean hasRecords() {
-    return !files.isEmpty();
+  boolean hasChanges() {
+    return !files.isEmpty() || hasLostRanges;
   }
 
   private void uploadRecords(CopyingSink sink, Runnable onUploaded) {

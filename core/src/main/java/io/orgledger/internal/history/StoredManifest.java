@@ -1,5 +1,6 @@
 package io.orgledger.internal.history;
 
+import io.orgledger.internal.proto.ChangeBounds;
 import io.orgledger.internal.proto.ChangeCatalog;
 import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
@@ -60,6 +61,10 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
       ArchiveTask.Callback<List<StoredManifest>> callback) {
     task.<StoredManifest, StoredManifest>mapAll(
         manifests, (stored, onRead) -> stored.reload(task, onRead::accept), callback);
+  }
+
+  List<ChangeBounds> listLostRanges(ChangeFilter filter) {
+    return manifest.getLostRangesList().stream().filter(filter::overlapsBounds).toList();
   }
 
   String getObjectName(String relativeName) {

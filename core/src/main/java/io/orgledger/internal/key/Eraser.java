@@ -217,8 +217,9 @@ final class Eraser {
     purger.purgeLogs(
         keys,
         () -> listSavedAcquires(purges.keySet()),
-        () -> {
+        unpurgedKeys -> {
           purging = false;
+          purges.keySet().removeIf(held -> unpurgedKeys.contains(held.getKey()));
           purges.values().forEach(purge -> purge.onPurged().run());
         });
   }

@@ -3,23 +3,21 @@ package io.orgledger.internal.key;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.LogWriter;
+import io.orgledger.internal.log.SealedLogContents;
 import io.orgledger.internal.peer.MemberCodec;
 import io.orgledger.internal.proto.Acquired;
-import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.ObjectStore.Found;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +32,7 @@ import org.slf4j.LoggerFactory;
  * Has every log delete its records of erased writes, and does so for other replicas. Any log that
  * ever held a key may have such records, and views can be incomplete, so the logs come from a
  * listing of the members. An open log confirms its purge. A sealed log is done when its member
- * object is gone, which happens after its runs are deleted, or when it has been trimmed to other
- * keys.
+ * object is gone, which happens after its runs are deleted, or when it has only other keys.
  */
 final class FleetPurger {
   private static final Logger LOGGER = LoggerFactory.getLogger(FleetPurger.class);
@@ -52,7 +49,10 @@ final class FleetPurger {
   /** The id of the request that this log is working on, for each requesting log. */
   private final Map<Long, Long> servedPurgeIds = new HashMap<>();
 
-  /** The trimmed logs whose indexes are being read. */
+  /** Spares the repeated search of a damaged run for the keys whose erasures wait for it. */
+  private final Map<Long, Set<String>> keysByDamagedLogId = new HashMap<>();
+
+  /** The sealed logs that are being read. */
   private final Set<Long> readingLogIds = new TreeSet<>();
 
   private @Nullable Purge purge;
@@ -61,7 +61,8 @@ final class FleetPurger {
       PurgeRequest request,
       Supplier<List<Acquired>> savedAcquires,
       Set<Long> remainingLogIds,
-      Runnable onPurged) {}
+      Set<String> unpurgedKeys,
+      Consumer<Set<String>> onPurged) {}
 
   FleetPurger(Scheduler scheduler, LogWriter log, StoreClient store, PeerOutbox outbox) {
     this.scheduler = scheduler;
@@ -72,11 +73,14 @@ final class FleetPurger {
   }
 
   /**
-   * Runs {@code onPurged} once no log has a write below the versions. One call at a time. {@code
-   * savedAcquires} lets a sealed log drop the keys before its recoverer has offered them.
+   * Runs {@code onPurged} once no log has a write below the versions, except of the keys that it
+   * gets, which a damaged log may have. One call at a time. {@code savedAcquires} lets a sealed log
+   * drop the keys before its recoverer has offered them.
    */
   void purgeLogs(
-      List<PurgeRequest.Key> keys, Supplier<List<Acquired>> savedAcquires, Runnable onPurged) {
+      List<PurgeRequest.Key> keys,
+      Supplier<List<Acquired>> savedAcquires,
+      Consumer<Set<String>> onPurged) {
     PurgeRequest request =
         PurgeRequest.newBuilder()
             .setPurgeId(scheduler.getRandom().nextLong())
@@ -84,7 +88,7 @@ final class FleetPurger {
             .build();
     listLogs(
         logIds -> {
-          purge = new Purge(request, savedAcquires, logIds, onPurged);
+          purge = new Purge(request, savedAcquires, logIds, new HashSet<>(), onPurged);
           sendRequests(purge, 1);
           purgeOwnLog(request, () -> receiveCompletion(log.getLogId(), request.getPurgeId()));
         });
@@ -124,42 +128,55 @@ final class FleetPurger {
             .getMessage(logId, running.request().getSerializedSize())
             .addPurgeRequests(running.request());
         if (attempt % RETRIES_PER_ROOT_READ == 0) {
-          purgeIfTrimmed(logId, running.request());
+          purgeIfSealed(logId, running);
         }
       }
     }
     scheduler.schedule(RETRY_NANOS, log.getLifetime().bindTask(() -> retry(running, attempt + 1)));
   }
 
-  private void purgeIfTrimmed(long logId, PurgeRequest request) {
-    store.getWhile(
-        () -> false,
-        GetRequest.of(ObjectNames.getRootName(logId)),
-        result -> {
-          if (result instanceof Found root
-              && LogTrim.isTrimmed(logId, root)
-              && readingLogIds.add(logId)) {
-            new LogReader(logId, store)
-                .readRecords(List.of(), read -> purgeTrimmedLog(logId, read, request));
-          }
-        });
+  private void purgeIfSealed(long logId, Purge running) {
+    if (readingLogIds.add(logId)) {
+      SealedLogContents.readLog(
+          store,
+          logId,
+          contents -> {
+            if (contents == null) {
+              readingLogIds.remove(logId);
+            } else {
+              searchSealedLog(contents, running);
+            }
+          });
+    }
   }
 
-  private void purgeTrimmedLog(long logId, LogReader.Result read, PurgeRequest request) {
-    readingLogIds.remove(logId);
-    // A root that has been retired meanwhile does not tell the generation of its last runs.
-    if (read instanceof LogReader.Records records
-        && records.image().getRoot().getState() == LogState.LOG_STATE_SEALED
-        && request.getKeysList().stream()
-            .allMatch(key -> records.image().findListing(key.getKey()) == null)) {
-      List<RunReference> runs = records.image().getRoot().getRunsList();
-      new SegmentCollector(store)
-          .deleteRetiredObjects(
-              logId,
-              runId -> LogTrim.isGarbage(runId, runs),
-              () -> receiveCompletion(logId, request.getPurgeId()),
-              () -> {});
-    }
+  /** An intact log with one of the keys is trimmed or retired soon, but a damaged one never. */
+  private void searchSealedLog(SealedLogContents contents, Purge running) {
+    long logId = contents.getRoot().getLogId();
+    Set<String> known =
+        contents.isDamaged()
+            ? keysByDamagedLogId.computeIfAbsent(logId, unused -> new HashSet<>())
+            : new HashSet<>();
+    contents.findKeys(
+        scheduler,
+        running.request().getKeysList().stream()
+            .map(PurgeRequest.Key::getKey)
+            .filter(key -> !known.contains(key))
+            .toList(),
+        found -> {
+          readingLogIds.remove(logId);
+          known.addAll(found);
+          if (known.isEmpty() || contents.isDamaged()) {
+            running.unpurgedKeys().addAll(known);
+            List<RunReference> runs = contents.getRoot().getRunsList();
+            new SegmentCollector(store)
+                .deleteRetiredObjects(
+                    logId,
+                    runId -> LogTrim.isGarbage(runId, runs),
+                    () -> receiveCompletion(logId, running.request().getPurgeId()),
+                    () -> {});
+          }
+        });
   }
 
   private void retry(Purge running, int attempt) {
@@ -237,7 +254,7 @@ final class FleetPurger {
   private void finishIfComplete(Purge running) {
     if (running.remainingLogIds().isEmpty()) {
       purge = null;
-      running.onPurged().run();
+      running.onPurged().accept(running.unpurgedKeys());
     }
   }
 }

@@ -16,7 +16,6 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.proto.RunReference;
-import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -111,15 +110,7 @@ public final class LogTrim {
         && runs.stream().noneMatch(run -> run.getRunId() == runId);
   }
 
-  /** Returns whether {@code stored} is a sealed root that references no run of its holder. */
-  public static boolean isTrimmed(long logId, Found stored) {
-    try {
-      return isTrimmed(ObjectFormat.decodeRoot(logId, stored.body()));
-    } catch (CorruptObjectException e) {
-      return false;
-    }
-  }
-
+  /** Returns whether {@code root} is sealed, and references no run of its holder. */
   public static boolean isTrimmed(Root root) {
     return root.getState() == LogState.LOG_STATE_SEALED
         && root.getRunsList().stream().allMatch(run -> getGeneration(run.getRunId()) > 0);

@@ -80,12 +80,8 @@ final class InboxApplier {
       return;
     }
     boolean isSeeded = progress.getPartitions(partition).getIsSeeded();
-    window.readPages(
-        replication.settings.getPageBytes(),
-        (page, readNext) ->
-            records.applyRecords(
-                page, isSeeded, incomplete -> copies.copyKeys(incomplete, readNext)),
-        archive);
+    records.applyWindow(
+        window, replication.settings.getPageBytes(), isSeeded, copies::copyKeys, archive);
   }
 
   private InboxWindow.Reader createReader(StandbyProgress progress) {

@@ -47,7 +47,7 @@ final class KeyRound implements Uploader.LogConfirmation {
   /** How a round has ended. */
   sealed interface Outcome {}
 
-  /** The head has the state, without pending work. */
+  /** The head has the state. */
   record Saved() implements Outcome {}
 
   /** Another process has changed the head, so the work must start over. */
@@ -130,6 +130,11 @@ final class KeyRound implements Uploader.LogConfirmation {
   /** Saves the changes of {@link #getState}, and ends the round. */
   void saveChanges() {
     saveState(this::finishWork);
+  }
+
+  /** Like {@link #saveChanges}, but leaves the merges and any erasure to a later round. */
+  void saveOnlyChanges() {
+    saveState(() -> end(new Saved()));
   }
 
   /** Ends the round without changes, after the work that an interrupted round has left. */

@@ -3,6 +3,7 @@ package io.orgledger.internal.standby;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.RecordReplay;
+import io.orgledger.internal.history.InboxWindow;
 import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
@@ -10,9 +11,13 @@ import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies change records to the keys of a standby, with one round for each key of a page. */
 final class RecordApplier {
@@ -32,13 +37,63 @@ final class RecordApplier {
   }
 
   /**
-   * Passes on the keys that need a copy, since they are damaged or lack a version before their
-   * records.
+   * Applies all records of {@code window}, and completes their erasures.
    *
    * @param createsKeys false until all keys are copied, so that each existing head has a copy
+   * @param copier gets the keys of each page that are damaged or lack a version before their
+   *     records
    */
-  void applyRecords(
-      List<ChangeRecord> records, boolean createsKeys, Consumer<List<CopyRequest>> callback) {
+  void applyWindow(
+      InboxWindow window,
+      long pageBytes,
+      boolean createsKeys,
+      BiConsumer<List<CopyRequest>, Runnable> copier,
+      Runnable onApplied) {
+    // A key that fills many pages could not keep up if each page waited for its merges and
+    // erasures.
+    Set<String> unfinishedKeys = new LinkedHashSet<>();
+    window.readPages(
+        pageBytes,
+        (page, readNext) -> {
+          List<ChangeRecord> records = page.records();
+          String continuedKey = page.isLast() ? null : records.get(records.size() - 1).getKey();
+          if (continuedKey != null) {
+            unfinishedKeys.add(continuedKey);
+          }
+          applyPage(
+              records,
+              continuedKey,
+              createsKeys,
+              incomplete -> copier.accept(incomplete, readNext));
+        },
+        () ->
+            ConcurrentTasks.runAll(
+                scheduler,
+                unfinishedKeys,
+                KEY_CONCURRENCY,
+                (key, onDone) -> finishKey(key, copier, onDone),
+                onApplied));
+  }
+
+  private void finishKey(
+      String key, BiConsumer<List<CopyRequest>, Runnable> copier, Runnable onDone) {
+    keys.updateKey(
+        key,
+        KeyRound::finishWork,
+        outcome -> {
+          if (outcome instanceof KeyRound.Damaged) {
+            copier.accept(List.of(new CopyRequest(key, /* version= */ 0)), onDone);
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  private void applyPage(
+      List<ChangeRecord> records,
+      @Nullable String continuedKey,
+      boolean createsKeys,
+      Consumer<List<CopyRequest>> callback) {
     Map<String, List<ChangeRecord>> recordsByKey = new LinkedHashMap<>();
     records.forEach(
         record ->
@@ -46,10 +101,16 @@ final class RecordApplier {
     List<CopyRequest> requests = new ArrayList<>();
     ConcurrentTasks.runAll(
         scheduler,
-        recordsByKey.values(),
+        recordsByKey.entrySet(),
         KEY_CONCURRENCY,
-        (recordsOfKey, onDone) ->
-            new KeyUpdate(recordsOfKey, createsKeys, requests::add, onDone).start(),
+        (entry, onDone) ->
+            new KeyUpdate(
+                    entry.getValue(),
+                    createsKeys,
+                    entry.getKey().equals(continuedKey),
+                    requests::add,
+                    onDone)
+                .start(),
         () -> callback.accept(requests));
   }
 
@@ -57,6 +118,7 @@ final class RecordApplier {
     private final List<ChangeRecord> records;
     private final CopyRequest target;
     private final boolean createsKey;
+    private final boolean isContinued;
     private final Consumer<CopyRequest> onIncomplete;
     private final Runnable onDone;
     private long reachedVersion;
@@ -64,10 +126,12 @@ final class RecordApplier {
     KeyUpdate(
         List<ChangeRecord> records,
         boolean createsKey,
+        boolean isContinued,
         Consumer<CopyRequest> onIncomplete,
         Runnable onDone) {
       this.records = records;
       this.createsKey = createsKey;
+      this.isContinued = isContinued;
       this.onIncomplete = onIncomplete;
       this.onDone = onDone;
       ChangeRecord last = records.get(records.size() - 1);
@@ -119,7 +183,11 @@ final class RecordApplier {
                 });
         return;
       }
-      round.saveChanges();
+      if (isContinued) {
+        round.saveOnlyChanges();
+      } else {
+        round.saveChanges();
+      }
     }
 
     private void finish(KeyRound.Outcome outcome) {

@@ -316,6 +316,9 @@ final class LogRecovery {
           }
           if (result instanceof LogReader.Unreadable unreadable) {
             corruption.reportCorruption(unreadable.reason());
+            if (image == null) {
+              retirer.archiveDamagedLog(logId);
+            }
             // Each successor then reads its own records, so a damaged one fails only its key.
             batch.forEach(entry -> sendOffer(entry, null));
           }

@@ -12,6 +12,7 @@ import io.orgledger.internal.log.LogImage;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
+import io.orgledger.internal.log.SealedLogContents;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
@@ -62,6 +63,20 @@ final class LogRetirer {
     } else {
       onArchived.run();
     }
+  }
+
+  /** Like {@link #archiveChanges}, for a log with damaged runs. The closed time waits for it. */
+  void archiveDamagedLog(long logId) {
+    SealedLogContents.readLog(
+        store,
+        logId,
+        contents -> {
+          if (contents != null
+              && LogTrim.needsArchival(contents.getRoot())
+              && contents.areAllChangesSaved()) {
+            archiver.archiveLog(contents.getRoot(), contents.getEtag(), change -> true, () -> {});
+          }
+        });
   }
 
   /**

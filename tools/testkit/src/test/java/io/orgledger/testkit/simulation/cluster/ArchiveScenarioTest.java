@@ -8,9 +8,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
@@ -27,12 +29,16 @@ import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.history.KeyPosition;
 import io.orgledger.internal.history.KeyRange;
 import io.orgledger.internal.history.PartitionCursor;
+import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
+import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -49,6 +55,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -338,6 +345,103 @@ class ArchiveScenarioTest {
     assertThat(runFsck())
         .extracting(Finding::kind, Finding::objectName)
         .containsExactly(tuple(Finding.Kind.COLLECTABLE, orphan));
+  }
+
+  @Test
+  void erasesKeyInDamagedFileAndKeepsItsIntactBlocks() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    String earlierKey =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "earlier-" + index)
+            .filter(
+                key ->
+                    HistoryNames.getPartition(key) == PARTITION
+                        && Text.computeHash(key) < Text.computeHash(KEY))
+            .findFirst()
+            .orElseThrow();
+    scenario.cluster.submitWrite(holder, scenario.createWrite(earlierKey), TIMEOUT);
+    scenario.saveWrites(holder, 2);
+    waitForIngest();
+    ChangeFile file = getManifest().getRuns(0).getFiles(0);
+    assertThat(file.getOnlyKey()).as("the file has both keys").isEmpty();
+    String name = HistoryNames.getPartitionPrefix(PARTITION) + file.getName();
+    damageByte(name, file.getBlocksLength() - 1);
+
+    eraseKey(holder);
+
+    assertThat(scenario.store.getObjects()).doesNotContainKey(name);
+    assertThat(getManifest().getRuns(0).getFiles(0).getOnlyKey()).isEqualTo(earlierKey);
+    assertThat(readPartition(PartitionCursor.OLDEST))
+        .isInstanceOfSatisfying(
+            ArchiveResult.Corrupt.class,
+            corrupt -> assertThat(corrupt.reason()).contains("were lost with a damaged file"));
+    assertThat(readRecords(KeyRange.ofVersions(2, 3)))
+        .singleElement()
+        .matches(ChangeRecord::getCleared);
+  }
+
+  @Test
+  void erasesOnlyTheKeysThatASealedLogWithADamagedRunLacks() {
+    EngineSettings defaults = ClusterSettings.DEFAULT.engine();
+    var withoutMerges =
+        new LogSettings(
+            MILLISECONDS.toNanos(10),
+            0.1,
+            400,
+            /* maxAbsorbedBytes= */ 0,
+            1000,
+            MINUTES.toNanos(60));
+    var engine =
+        new EngineSettings(
+            withoutMerges,
+            defaults.ownership(),
+            defaults.state(),
+            defaults.memoryBytes(),
+            HistorySettings.DEFAULT);
+    scenario =
+        new Scenario(
+            new ClusterSettings(engine, Duration.ofMinutes(1), Duration.ZERO).withoutAttachments());
+    String otherKey = Scenario.findKeys("c", "b", "a").findFirst().orElseThrow();
+    String movedKey = Scenario.findKeys("c", "a", "b").findFirst().orElseThrow();
+    SimulatedReplica holder = scenario.startReplica("a");
+    SimulatedReplica survivor = scenario.startReplica("b");
+    scenario.saveWrite(survivor, scenario.createWrite(otherKey));
+    // The log's only merge precedes the key that moves, and so never drops its records.
+    scenario.saveWrites(holder, 8);
+    assertThat(holder.getMetric("log_merges_total")).isEqualTo(1);
+    scenario.saveWrite(holder, scenario.createWrite(movedKey));
+    SimulatedReplica joiner = scenario.startReplica("c");
+    scenario.waitUntil(() -> joiner.holdsKey(movedKey));
+    // Only runs have the moved key after these writes, and the root has one change record.
+    scenario.world.runFor(Duration.ofSeconds(2));
+    scenario.saveWrites(holder, 6);
+    scenario.world.runFor(Duration.ofSeconds(6));
+    scenario.saveWrites(holder, 1);
+    assertThat(scenario.cluster.getErasures().listObjectsWithContent(movedKey, 2))
+        .anyMatch(name -> name.startsWith(ObjectNames.getRunPrefix(holder.getLogId())));
+    for (RunReference run : scenario.audit.getRoot(holder.getLogId()).getRunsList()) {
+      damageByte(ObjectNames.getRunName(holder.getLogId(), run.getRunId()), 0);
+    }
+    holder.getProcess().crash();
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    for (String key : List.of(movedKey, otherKey)) {
+      scenario.saveWrite(
+          survivor,
+          scenario.cluster.createWrite(key, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    }
+    scenario.world.runFor(ARCHIVE_TIMEOUT);
+
+    assertThat(scenario.audit.getRoot(holder.getLogId()).getState())
+        .isEqualTo(LogState.LOG_STATE_SEALED);
+    assertThat(scenario.cluster.getErasures().findPendingErasure(List.of(otherKey))).isNull();
+    assertThat(scenario.cluster.getErasures().findPendingErasure(List.of(movedKey))).isNotNull();
+  }
+
+  private void damageByte(String name, int offset) {
+    byte[] bytes = scenario.store.getObjects().get(name).body().toByteArray();
+    bytes[offset] ^= 1;
+    scenario.store.getObjects().put(name, new Found(ByteString.copyFrom(bytes), "damaged"));
   }
 
   @Test
