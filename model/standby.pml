@@ -3,7 +3,8 @@
  * effect without its cause. The cut includes every write that an external receiver has acted on, and after a lossless
  * promotion every write. An erasure that completes in the primary has been applied in the standby.
  *
- * Write t has the causal time t, and belongs to one of two keys, each in a partition of its own. Replica 0 runs from the
+ * Write t has the causal time t, and belongs to one of two keys, each in a partition of its own. Key 0 may be erased.
+ * Replica 0 runs from the
  * start, and replica 1 may join at any time. A step that reads and later writes stands for a process that pauses between.
  * The closed time (closure.pml), delayed puts (upload.pml, archive.pml) and imports are not modeled.
  *
@@ -15,10 +16,25 @@
 #define MAX_TIME 3
 #define BIT(t) (1 << ((t) - 1))
 #define UP_TO(t) ((1 << (t)) - 1)
+#ifdef MUTANT_HEAD_SAVES_WRITES
+#define HEAD_MAY_SAVE true
+#else
+#define HEAD_MAY_SAVE (!knows_standby[id])
+#endif
+#ifdef MUTANT_DELIVERY_BEFORE_CUT
+#define MAY_DELIVER true
+#else
+#define MAY_DELIVER (!knows_standby[id] || now <= CUT)
+#endif
+#ifdef MUTANT_ERASURE_BEFORE_STANDBY
+#define MAY_ERASE true
+#else
+#define MAY_ERASE (!knows_standby[id] || erasure_time <= applied[0])
+#endif
 #define CUT (shipped[0] < shipped[1] -> shipped[0] : shipped[1])
 
 /* The primary. Sets of writes are bit masks. */
-byte now, closed, writes[2], archived, erasure_time, erasure_key;
+byte now, closed, writes[2], archived, erasure_time;
 bool is_registered, has_join_fence, is_member[2], is_open[2], knows_standby[2];
 
 /* The standby. */
@@ -57,26 +73,17 @@ proctype replica(byte id) {
        save_write(0, true); erasure_time = now; erasure_follows_registration = is_following
      }
   :: d_step { /* A takeover's head put, whose acquire is never saved. */
-       is_open[id] && now < MAX_TIME
-#ifndef MUTANT_HEAD_SAVES_WRITES
-       && !knows_standby[id]
-#endif
-       -> save_write(1, false)
+       is_open[id] && now < MAX_TIME && HEAD_MAY_SAVE ->
+       save_write(1, false)
      }
   :: d_step { /* The first attempt of an outbox entry that the latest write has enqueued. */
-       is_open[id] && now > 0
-#ifndef MUTANT_DELIVERY_BEFORE_CUT
-       && (!knows_standby[id] || now <= CUT)
-#endif
-       -> charged = charged | BIT(now)
+       is_open[id] && now > 0 && MAY_DELIVER ->
+       charged = charged | BIT(now)
      }
   :: d_step { /* The archive drops the records before the erasure, which then completes. */
-       is_open[id] && erasure_time > 0 && erasure_time <= closed
-#ifndef MUTANT_ERASURE_BEFORE_STANDBY
-       && (!knows_standby[id] || erasure_time <= applied[erasure_key])
-#endif
-       -> archived = archived & ~(writes[erasure_key] & UP_TO(erasure_time - 1));
-       assert(!erasure_follows_registration || applied[erasure_key] >= erasure_time)
+       is_open[id] && erasure_time > 0 && erasure_time <= closed && MAY_ERASE ->
+       archived = archived & ~(writes[0] & UP_TO(erasure_time - 1));
+       assert(!erasure_follows_registration || applied[0] >= erasure_time)
      }
   od
 }

@@ -120,6 +120,8 @@ class StandbyCommandsTest {
     assertThat(standby.postEvent("acme", "before", 1, timestamp)).isEqualTo("duplicate");
     assertThat(standby.postEvent("acme", "last", 2, timestamp)).isEqualTo("duplicate");
     assertThat(readTotal("acme")).isEqualTo("3");
+    assertThat(standby.requestJson("GET", "/v1/orgs/acme/events", "").findValuesAsText("id"))
+        .containsExactlyInAnyOrder("before", "last");
     assertThat(readTotal("imported")).isEqualTo("7");
     assertThat(createInvoice(standby, "february")).isEqualTo(2);
     waitUntil(() -> charges.size() == 2 && readTotal("idle").equals("5"));

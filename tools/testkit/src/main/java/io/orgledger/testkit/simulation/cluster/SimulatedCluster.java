@@ -67,6 +67,7 @@ public final class SimulatedCluster {
   private UnaryOperator<ClusterSettings> replicaSettings = UnaryOperator.identity();
   private Supplier<SimulatedRelease> releaseSampler = () -> SimulatedRelease.HOLDING;
   private IntSupplier engineCountSampler = () -> 1;
+  private Consumer<SimulatedReplica> startListener = replica -> {};
   private @Nullable SimulatedClient javaClient;
   private double javaClientShare;
   private double deliveryFailureProbability;
@@ -139,6 +140,11 @@ public final class SimulatedCluster {
     replicaSettings = function;
   }
 
+  /** Passes each replica that starts later to {@code listener}, before its first event. */
+  public void setStartListener(Consumer<SimulatedReplica> listener) {
+    startListener = listener;
+  }
+
   /** Gives each replica that starts later a release from {@code sampler}. */
   public void setReleaseSampler(Supplier<SimulatedRelease> sampler) {
     releaseSampler = sampler;
@@ -193,6 +199,7 @@ public final class SimulatedCluster {
                     .addAll(otherDefinitions)
                     .build());
     replicas.add(replica);
+    startListener.accept(replica);
     return replica;
   }
 

@@ -12,7 +12,9 @@ import io.orgledger.internal.standby.ReplicationSettings;
 import io.orgledger.internal.standby.Replicator;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.Sampler;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -128,7 +130,7 @@ final class StandbyFaults {
     var replicator =
         new Replicator(
             process,
-            process.getStore(),
+            getPrimary(process),
             store.createClient(process),
             STANDBY_LINK,
             settings,
@@ -145,7 +147,7 @@ final class StandbyFaults {
     var promotion =
         new Promotion(
             process,
-            hasPrimary ? process.getStore() : null,
+            hasPrimary ? getPrimary(process) : null,
             store.createClient(process),
             STANDBY_LINK,
             settings,
@@ -156,6 +158,18 @@ final class StandbyFaults {
             },
             reason -> handleFailure(process, reason));
     process.execute(promotion::start);
+  }
+
+  /**
+   * A listing of keys expects shards in turn, but the simulated store lists in the order of names.
+   */
+  private static ObjectStore getPrimary(SimulatedProcess process) {
+    return new ForwardingObjectStore(process.getStore()) {
+      @Override
+      public int getShardIndex(String name) {
+        return 0;
+      }
+    };
   }
 
   private SimulatedProcess startProcess(String role, Runnable starter) {

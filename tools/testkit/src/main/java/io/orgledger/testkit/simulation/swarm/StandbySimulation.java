@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbySimulation {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration LOADED_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final SimulatedCluster cluster;
@@ -44,7 +45,6 @@ public final class StandbySimulation {
   private final ProcessFaults processes;
   private final ZonalFaults zonal;
   private final FaultInjector faults;
-  private final Set<SimulatedReplica> startedReplicas = new HashSet<>();
   private boolean isPromoting;
   private boolean hasFaults = true;
 
@@ -85,6 +85,13 @@ public final class StandbySimulation {
   }
 
   private Result runPhases() {
+    cluster.setStartListener(
+        replica -> {
+          replica.setClusterRecord(world.getFeatureLevels().getClusterRecord());
+          if (isPromoting) {
+            replica.allowFatalError();
+          }
+        });
     zonal.start();
     for (int count = sampler.random().nextInt(1, 5); count > 0; count--) {
       processes.startNewReplica();
@@ -128,15 +135,10 @@ public final class StandbySimulation {
     return progress != null && Progress.isSeeded(progress);
   }
 
-  /**
-   * Stands for each replica's reads of the {@code cluster} object: at its start, and then seldom.
-   */
+  /** Stands for each replica's polls of the {@code cluster} object. */
   private void pollClusterRecord() {
     for (SimulatedReplica replica : cluster.getLiveReplicas()) {
-      if (isPromoting) {
-        replica.allowFatalError();
-      }
-      if (startedReplicas.add(replica) || sampler.sampleBoolean(0.01)) {
+      if (sampler.sampleBoolean(0.01)) {
         ClusterRecord record = world.getFeatureLevels().getClusterRecord();
         replica.setClusterRecord(record);
         // The others stand for replicas that learn too late, and that only the fence stops.
@@ -190,6 +192,10 @@ public final class StandbySimulation {
   }
 
   private void waitUntil(BooleanSupplier condition, String subject) {
+    if (!world.runUntil(condition, LOADED_TIMEOUT)) {
+      // With the smallest pages, a lasting load saturates even the primary.
+      workload.stop();
+    }
     boolean isMet = world.runUntil(condition, TIMEOUT);
     check(
         isMet,

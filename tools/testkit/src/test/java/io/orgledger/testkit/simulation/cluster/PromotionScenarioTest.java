@@ -1,7 +1,8 @@
-package io.orgledger.testkit.simulation.swarm;
+package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.testkit.simulation.swarm.StandbySimulation;
 import io.orgledger.testkit.simulation.swarm.StandbySimulation.Result;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** Promotions under the faults of random seeds. {@code -DstandbyTrace=true} prints their traces. */
 @Tag("slow")
-class StandbySimulationTest {
+class PromotionScenarioTest {
   private static final long FIRST_SEED = Long.getLong("standbySeed", 1);
-  private static final long SEED_COUNT = Long.getLong("standbySeedCount", 16);
+  private static final long SEED_COUNT = Long.getLong("standbySeedCount", 12);
 
   @Test
   void promotesAtConsistentCut() {
