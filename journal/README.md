@@ -36,6 +36,7 @@ The journal records why the system is as it is: each problem, the options with t
 | --- | --- | --- |
 | [admission-control](decisions/http/admission-control.md) | Requests are admitted by queueing delay, not by counts | Current |
 | [bulk-pacing](decisions/http/bulk-pacing.md) | Pacing bursts of values and listings | Current |
+| [soak-latency](decisions/http/soak-latency.md) | Refused uploads, listings and large batches stay off the path of small writes | Current |
 | [fleet-listings](decisions/http/fleet-listings.md) | Each key of a listing is read by its preferred owner | Current |
 | [scoped-tokens](decisions/http/scoped-tokens.md) | Tokens with scopes and a prefix, from a JSON file that is polled | Current |
 | [standard-senders](decisions/http/standard-senders.md) | Without the envelope, the HTTP status sums up the events | Current |

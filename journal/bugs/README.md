@@ -18,7 +18,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)
 - [Packet loss of under 1 s seals a healthy replica (open)](open/packet-loss-seals.md)
-- [The soak sometimes exceeds its latency bound](open/soak-exceeds-latency-bound.md)
+- [The soak has little margin to its latency bound](open/soak-exceeds-latency-bound.md)
 - [A replica without access to one prefix kept its keys](open/prefix-fault-keeps-keys.md)
 - [A root that nobody can put blocks its keys (open)](open/root-that-nobody-can-put.md)
 - [Replicas with no better peer in reach stay ready (open)](open/shared-faults-stay-ready.md)

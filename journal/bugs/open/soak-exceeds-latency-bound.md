@@ -1,7 +1,13 @@
-# The soak sometimes exceeds its latency bound
+# The soak has little margin to its latency bound
 
-CI checks again that the p99 of the soak's small writes is at most 300 ms. At fe5156d6 it was 311 ms on an otherwise idle machine with 32 cores, and that failed `.ci/run`. Every total was exact.
+CI checks that the p99 of the soak's small writes is at most 300 ms, so 45 of 4,500 may be slower. At fe5156d6 five runs on an idle machine with 32 cores gave 199 to 311 ms.
+Four causes are [fixed](../../decisions/http/soak-latency.md). That build has not been measured on idle cores. These remain:
 
-Four more runs of that build gave 213 and 262 ms, and 199 and 284 ms with `ORGLEDGER_HISTORY_RETENTION=0`. So the margin is smaller than the variation between runs, and they show no effect of the change history.
+| Cause | Writes over 190 ms | Slowest, ms |
+| --- | --- | --- |
+| A young collection copies 60 MB of stalled uploads to pages that the virtual machine's host has yet to supply, and takes 200 to 270 ms | 5 to 41 | 513 |
+| 22,000 late events for 20 keys keep two protocol threads 60 to 75% busy for a second | 10 to 40 | 430 |
+| An 8 MB value is checked as JSON on the protocol thread | 4 to 8 for each value | 475 |
+| The kill | 5 to 10 | 380 |
 
-The 56 slow writes of the failed run fell in seven different seconds, near bursts of invoices, values and listings, and the kill. They were not traced. The bound is unchanged.
+The bound, the workload and the seed are unchanged.
