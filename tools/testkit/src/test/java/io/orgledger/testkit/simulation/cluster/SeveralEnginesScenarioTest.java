@@ -52,7 +52,7 @@ class SeveralEnginesScenarioTest {
   }
 
   @Test
-  void storesStreamsOnlyUnderPrimaryLog() {
+  void attachesAllLogsToStreamOfPrimary() {
     SimulatedReplica a = startReplica("a", 3);
 
     for (int round = 0; round < 20; round++) {
