@@ -44,6 +44,7 @@ final class MemberDirectory {
   private final MemberTable table;
   private final MembershipSettings settings;
   private final LogSealer sealer;
+private final MemberObjectWriter objects;
   private final Consumer<String> onFatalError;
   private final Throttle listThrottle;
   private final Set<Long> lookupLogIds = new HashSet<>();
@@ -63,6 +64,7 @@ final class MemberDirectory {
     this.table = table;
     this.settings = settings;
     this.sealer = sealer;
+objects = new MemberObjectWriter(storeClient, settings);
     this.onFatalError = onFatalError;
     listThrottle = new Throttle(scheduler, MIN_LIST_INTERVAL_NANOS, this::listForCallbacks);
   }
@@ -103,7 +105,7 @@ final class MemberDirectory {
                     : Advertisement.DEFAULT);
     storeClient.compareAndSwap(
         ObjectNames.getGenerationName(settings.name()),
-        ObjectFormat.GENERATION.encode(createRecord(member)),
+        ObjectFormat.GENERATION.encode(objects.createRecord(member)),
         etag,
         0,
         result -> {
@@ -137,29 +139,15 @@ final class MemberDirectory {
   /** Stores an object for each log of {@code primary}, so that a listing has every open log. */
   void putMember(Member primary, Runnable onStored) {
     // A listing with a secondary log, but without its primary, would take that log for ended.
-    putMemberObject(
+    objects.putMember(
         primary,
         () -> {
           List<Long> secondaryIds = LogIds.listSecondaryIds(primary.logId());
           var barrier = new Barrier(onStored);
           secondaryIds.forEach(
-              logId -> putMemberObject(primary.withLogId(logId), barrier.addTask()));
+              logId -> objects.putMember(primary.withLogId(logId), barrier.addTask()));
           barrier.finishAdding();
         });
-  }
-
-  private void putMemberObject(Member member, Runnable onStored) {
-    storeClient.put(
-        MemberCodec.getObjectName(member),
-        ObjectFormat.MEMBER.encode(createRecord(member)),
-        onStored);
-  }
-
-  private MemberRecord createRecord(Member member) {
-    return MemberCodec.toRecord(member).toBuilder()
-        .setAdvancesClock(true)
-        .setRelease(Release.createInfo(settings.holdsFeatureLevel()))
-        .build();
   }
 
   /** Deletes the member object; if its name is not known, a later listing does. */
