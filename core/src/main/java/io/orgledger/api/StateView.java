@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,16 @@ public interface StateView {
           action.run();
           return Empty.INSTANCE;
         });
+  }
+
+  /**
+   * Returns the result of {@code function}, and discards its changes. Its transaction starts with
+   * this state, outside any namespace. The limit on the size of a key's state is not checked.
+   *
+   * @throws UnsupportedOperationException unless this is the view of a query at the key's holder
+   */
+  default <R> R callInDryRun(Function<Transaction, R> function) {
+    throw new UnsupportedOperationException("callInDryRun requires a query at the key's holder");
   }
 
   /** Returns a copy of the value of {@code name}, or null if there is no such entry. */

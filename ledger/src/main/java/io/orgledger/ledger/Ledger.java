@@ -28,6 +28,7 @@ public final class Ledger {
         .addCommand(Format1Conversion.CONVERT)
         .addCommand(Invoices.CREATE)
         .addCommand(Invoices.RECREATE)
+        .addQuery(Invoices.PREVIEW)
         .addCommand(Invoices.PAY)
         .addCommand(Invoices.VOID)
         .addCommand(Invoices.WRITE_OFF)

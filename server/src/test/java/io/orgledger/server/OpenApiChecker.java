@@ -50,8 +50,9 @@ final class OpenApiChecker {
 
   private JsonNode findOperation(String method, String path) {
     for (Map.Entry<String, JsonNode> entry : document.get("paths").properties()) {
-      if (path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+"))) {
-        return entry.getValue().path(method.toLowerCase(Locale.ROOT));
+      JsonNode operation = entry.getValue().get(method.toLowerCase(Locale.ROOT));
+      if (operation != null && path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+"))) {
+        return operation;
       }
     }
     throw new AssertionError("undocumented path " + path);

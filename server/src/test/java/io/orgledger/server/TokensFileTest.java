@@ -137,6 +137,16 @@ class TokensFileTest {
         .hasMessageNotContaining("secret0");
   }
 
+  @Test
+  void previewNeedsTheScopeRead() throws IOException {
+    startServer(formatEntry(FIRST, "read"), formatEntry(SECOND, "ingest"));
+    String body = "{'id':'i','currency':'USD'}";
+
+    assertThat(getStatus(FIRST, "POST", "/v1/orgs/a/invoices/preview", body)).isEqualTo(200);
+    assertThat(getStatus(FIRST, "POST", "/v1/orgs/a/invoices", body)).isEqualTo(403);
+    assertThat(getStatus(SECOND, "POST", "/v1/orgs/a/invoices/preview", body)).isEqualTo(403);
+  }
+
   private static String formatEntry(String token, String scope) {
     return "{'name':'test','token':'" + token + "','scope':'" + scope + "'}";
   }

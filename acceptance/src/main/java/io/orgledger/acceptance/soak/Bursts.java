@@ -128,22 +128,21 @@ record Bursts(SoakClient client, Totals totals, Set<String> dueJobIds) {
     ObjectNode prices = Json.newObject();
     IntStream.range(0, sampler.drawSize("meters", 200))
         .forEach(index -> prices.put("meter-" + index, 2));
+    ObjectNode invoice =
+        Json.newObject(
+            "id",
+            id,
+            "currency",
+            "USD",
+            "lines",
+            Collections.nCopies(lineCount, Json.newObject("description", description, "amount", 1)),
+            "usage",
+            Json.newObject("before", Instant.now().toString(), "unit_prices", prices),
+            "metadata",
+            Json.newObject("text", "m".repeat(sampler.drawSize("metadata_bytes", 65_000))));
     client.sendWithRetries(
-        Operation.of("POST /v1/orgs/{org}/invoices", org)
-            .withBody(
-                Json.newObject(
-                    "id",
-                    id,
-                    "currency",
-                    "USD",
-                    "lines",
-                    Collections.nCopies(
-                        lineCount, Json.newObject("description", description, "amount", 1)),
-                    "usage",
-                    Json.newObject("before", Instant.now().toString(), "unit_prices", prices),
-                    "metadata",
-                    Json.newObject(
-                        "text", "m".repeat(sampler.drawSize("metadata_bytes", 65_000))))));
+        Operation.of("POST /v1/orgs/{org}/invoices/preview", org).withBody(invoice));
+    client.sendWithRetries(Operation.of("POST /v1/orgs/{org}/invoices", org).withBody(invoice));
     List<String> actions = new ArrayList<>(List.of("pay", "void", "collect"));
     Collections.shuffle(actions, sampler.getRandom());
     for (String action : actions) {

@@ -324,7 +324,7 @@ final class RequestRunner {
     if (query == null) {
       return Outcomes.createUnsupported(round, state, request);
     }
-    var view = new StateReader(key, state, pins, timeSource.readTime().earliestMillis());
+    var view = new QueryView(key, state, pins, timeSource.readTime(), cluster);
     try {
       ByteString result = query.run(view, request.getInput(), pins);
       if (result == null) {

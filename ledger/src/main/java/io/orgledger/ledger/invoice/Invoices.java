@@ -68,6 +68,18 @@ public final class Invoices {
           InvoiceDraft.RESULT_CODEC,
           Invoices::recreateInvoice);
 
+  /**
+   * Returns the result or the rejection that {@link #RECREATE} would have now, and writes nothing.
+   * The invoice's number is not reserved.
+   */
+  public static final Query<InvoiceRecreation, Invoice> PREVIEW =
+      newQuery(
+          "invoice.preview",
+          1,
+          RECREATE.getInputCodec(),
+          InvoiceDraft.RESULT_CODEC,
+          (view, input) -> view.callInDryRun(transaction -> RECREATE.execute(transaction, input)));
+
   public static final Command<String, Invoice> PAY =
       newOpenInvoiceCommand(
           "invoice.pay",

@@ -4,13 +4,14 @@ import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.InvoiceRecreation;
-import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.Settlement;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.endpoint.Paging.Listing;
+import io.orgledger.server.http.Access;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpRouter;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Creating, reading, closing and collecting invoices. */
@@ -22,6 +23,7 @@ record InvoiceEndpoints(OwnerCalls owner) {
 
   void addRoutes(HttpRouter router) {
     router.addRoute("POST", INVOICES, this::createInvoice).allowBody();
+    router.addRoute("POST", INVOICES + "/preview", Access.READ, this::previewInvoice).allowBody();
     router
         .addRoute("GET", INVOICES, this::listInvoices)
         .allowParameters("limit", "cursor", PastReads.TIME_PARAMETER, PastReads.VERSION_PARAMETER);
@@ -55,23 +57,36 @@ record InvoiceEndpoints(OwnerCalls owner) {
   }
 
   private void createInvoice(Exchange exchange) {
+    parseRequest(
+        exchange,
+        input -> {
+          if (input.hasNumber() || input.hasPeriodId()) {
+            owner.runCommand(exchange, Invoices.RECREATE, input, 201, InvoiceJson::putInvoice);
+          } else {
+            owner.runCommand(
+                exchange, Invoices.CREATE, input.getRequest(), 201, InvoiceJson::putInvoice);
+          }
+        });
+  }
+
+  private void previewInvoice(Exchange exchange) {
+    parseRequest(
+        exchange,
+        input -> owner.runQuery(exchange, Invoices.PREVIEW, input, InvoiceJson::putInvoice));
+  }
+
+  /** Passes the body to {@code onValid}, unless its id would be a new dot segment. */
+  private void parseRequest(Exchange exchange, Consumer<InvoiceRecreation> onValid) {
     InvoiceRecreation input =
         InvoiceJson.parseRecreation(JsonFields.parseObject(exchange.takeBody()));
-    InvoiceRequest request = input.getRequest();
     owner
         .getDotSegments()
         .checkNames(
             exchange,
             "invoice",
             Invoices.GET,
-            Stream.of(request.getId()),
-            () -> {
-              if (input.hasNumber() || input.hasPeriodId()) {
-                owner.runCommand(exchange, Invoices.RECREATE, input, 201, InvoiceJson::putInvoice);
-              } else {
-                owner.runCommand(exchange, Invoices.CREATE, request, 201, InvoiceJson::putInvoice);
-              }
-            });
+            Stream.of(input.getRequest().getId()),
+            () -> onValid.accept(input));
   }
 
   private void listInvoices(Exchange exchange) {

@@ -79,11 +79,15 @@ public final class HttpRouter {
             .allMatch(binding -> binding.route().isProbe());
   }
 
-  /** Finds the route of {@code exchange} and sets its path parameters. */
+  /**
+   * Finds the route of {@code exchange} and sets its path parameters. A path can match several
+   * templates with different methods, so a literal segment hides no identifier.
+   */
   Binding findRoute(Exchange exchange, String method, String path) {
+    String routeMethod = method.equals("HEAD") ? "GET" : method;
     Resource resource = literalResources.get(path);
     if (resource == null) {
-      resource = matchTemplate(exchange, path.split("/", -1));
+      resource = matchTemplate(exchange, routeMethod, path.split("/", -1));
     }
     if (resource == null) {
       throw new Problem(
@@ -93,23 +97,32 @@ public final class HttpRouter {
               + InvalidInputException.quoteText(path)
               + "; see /openapi.json");
     }
-    Binding binding = resource.bindingsByMethod().get(method.equals("HEAD") ? "GET" : method);
+    Binding binding = resource.bindingsByMethod().get(routeMethod);
     if (binding == null) {
       Set<String> methods = new TreeSet<>(resource.bindingsByMethod().keySet());
+      String[] segments = path.split("/", -1);
+      templatedResources.values().stream()
+          .filter(other -> matchesSegments(other.segments(), segments))
+          .forEach(other -> methods.addAll(other.bindingsByMethod().keySet()));
       exchange.putHeader("allow", String.join(", ", methods));
       throw new Problem(405, "method_not_allowed", resource.template() + " allows " + methods);
     }
     return binding;
   }
 
-  private @Nullable Resource matchTemplate(Exchange exchange, String[] segments) {
+  /** Returns the first match that has {@code method}, or else the last match. */
+  private @Nullable Resource matchTemplate(Exchange exchange, String method, String[] segments) {
+    Resource match = null;
     for (Resource resource : templatedResources.values()) {
       if (matchesSegments(resource.segments(), segments)) {
         exchange.setPathParameters(decodeParameters(resource.segments(), segments));
-        return resource;
+        match = resource;
+        if (resource.bindingsByMethod().containsKey(method)) {
+          break;
+        }
       }
     }
-    return null;
+    return match;
   }
 
   private static boolean matchesSegments(String[] template, String[] segments) {
