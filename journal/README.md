@@ -113,7 +113,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [deploy-tail](decisions/ownership/deploy-tail.md) | The slowest writes of a quick deploy, traced; prefetches after a kill | Current |
 | [fleet-restart](decisions/ownership/fleet-restart.md) | A restart of the whole fleet | Current |
 | [graceful-stop](decisions/ownership/graceful-stop.md) | A stop that fails no HTTP request | Current |
-| [reserved-rounds](decisions/ownership/reserved-rounds.md) | On a zonal stream the holder puts the next head before its release | Current |
+| [reserved-rounds](decisions/ownership/reserved-rounds.md) | On a zonal stream, and for a large head, the holder puts the next head before its release | Current |
 | [handoff](decisions/ownership/handoff.md) | CPU, not the protocol, limits a handoff on one core | Its pacing is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
 | [held-key-memory](decisions/ownership/held-key-memory.md) | The bound on held keys | Current; idle keys are released by [idle-keys](decisions/ownership/idle-keys.md) |
 | [idle-keys](decisions/ownership/idle-keys.md) | Idle keys have no holder, and a due index wakes them | Current |

@@ -47,6 +47,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A late batch got no root commit after the stream saved an earlier one](fixed/commit/late-batch-gets-no-root.md)
 - [Reads of a sealed log kept records and gaps on the heap without a reservation](fixed/commit/log-reads-without-reservation.md)
 - [A log with over 32,768 unavailable keys got no early trim](fixed/commit/many-unavailable-keys-delay-trim.md)
+- [The write p99 doubled for periods of seconds](fixed/commit/periods-of-stream-fallbacks.md)
 - [A replica that could not open its log blocked every erasure](fixed/commit/rejoining-replica-blocks-erasure.md)
 - [A full survivor trimmed unchanged logs repeatedly](fixed/commit/repeated-trims-of-unchanged-log.md)
 - [Each new recoverer restarted the wait before a trim](fixed/commit/restart-postpones-trim.md)

@@ -58,3 +58,19 @@ The single writes of over a second that the simulator shows [wait outside the co
 
 Open: a new stream opens on the first joined member in rendezvous order. Late in a deploy that one has twice its share of keys and drains soon, and its core can saturate for the 3 s until its holders move on.
 A member that restarted a minute ago would be the best writer.
+
+## The gap of a move
+
+In a traced deploy of real processes, the drain of a writer delayed the commits of its group by up to 150 ms. A write waits for the rest of the root that replaces the attachment, and for the next root.
+With the history, a root at 1,000 writes/s has up to 700 KB, which doubles its put.
+
+Simulated, 6 replicas at 1,300 writes/s each, six seeds: the p99 of the other replicas' keys in the first second of the writer's drain, in ms.
+
+| Option | Range | Mean |
+| --- | --- | ---: |
+| Before | 97 to 135 | 114 |
+| The holder spills and archives first, and handles the grant afterwards | 99 to 124 | 107 |
+| The roots of the move are not paced, and are hedged at once | 83 to 107 | 95 |
+| **Both** | 78 to 99 | 85 |
+
+For the protocol, the postponed grant is a delayed message, so no rule changes. A move costs a holder about six more puts. A root that names two attachments would close the gap, but needs a seal that fences both, and was not built.

@@ -1,4 +1,4 @@
-# The write p99 doubles for periods of seconds
+# The write p99 doubled for periods of seconds
 
 With 16 replicas, 15,000 HTTP writes a second and default settings, the handoff p99 at 80cabaaf is 168, 154 and 164 ms. A single run had given 101 ms [after the work on deploys](../../../decisions/ownership/deploy-tail.md), without change history.
 
