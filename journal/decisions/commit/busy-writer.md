@@ -47,3 +47,31 @@ Not built: merges into a writer whose backlog has ended, with the five minutes k
 
 Three replicas on one core each, about 40% busy, with HTTP and Zipf keys at 3,000 writes/s, alternately: p99 95; 87; 90 ms before these changes, and 92; 96; 90 ms after them. So they neither gain nor cost anything
 at that load. A saturated writer was measured only in the simulator.
+
+### A thread of its own, measured
+
+Two traced deploys of 16 replicas at 15,000 HTTP writes/s recorded every stall of a protocol thread over 8 ms. The table omits the writes that began during a stall of any writer, or up to 60 ms before it.
+That bounds what a writer without those stalls would gain.
+
+| Write p99 at the replicas, ms | Uniform, 126 s | Zipf, 66 s |
+| --- | ---: | ---: |
+| All writes | 87 | 87 |
+| Without stalls outside the collector's pauses, which a thread would remove | 86 | 86 |
+| Without all stalls | 84 | 85 |
+
+**The thread would gain 1 ms, and stays unbuilt.**
+
+## A fleet that is short of CPU
+
+On 93 one-core machines that were 80% busy with 12% steal, each holder fell back to its root about once a second, and the steady p99 was 770 ms. The question was whether the fallbacks caused that.
+
+Simulated: 24 replicas at 375 HTTP writes/s each, one seed, 20 s. Each core is slowed by a factor for 0.1 to 0.3 s, about a tenth of the time. Each cell has the fallbacks, and the median p99 of 100 ms periods in ms.
+
+| Option | 70% busy, factor 4 | 82% busy, factor 3 | 84% busy, factor 8 |
+| --- | --- | --- | --- |
+| **As it is** | 262; 376 | 242; 435 | 203; 855 |
+| The fallback's timeout grows with the stream's recent latency, by up to 600 ms | 45; 385 | 0; 455 | 11; 969 |
+| A busy writer has 2 ms for each holder in its interval | 283; 372 | 231; 432 | 185; 908 |
+| The same with 4 ms | 211; 371 | 253; 439 | 188; 867 |
+
+Neither was kept. Without fallbacks the fleet sends 5 to 20% fewer puts, and is no faster, so in the simulator they are a symptom. With a second core on each machine, the real fleet had 461 fallbacks in place of 19,350.

@@ -99,3 +99,27 @@ After the loss of a third, store requests take three to six times their latency,
 - That over 40% of the bracketed writes are blocked. That was the ratio of two counts: five of six blocked writes are not bracketed.
 - That the two serial puts were the gap. The blocked writes were slow because they took wrong paths.
 - That a shorter drain would help, since the fleet moves as many keys a second either way.
+
+## With the change history
+
+[Smaller segments](../commit/segment-size.md), [a shorter change of writer](../commit/writer-choice.md#the-gap-of-a-move) and [reserved rounds for large heads](reserved-rounds.md#large-heads-on-the-regional-bucket) give these figures, in one traced run each. No write failed.
+
+| Keys | Restarts | Bracketed p99 | `handoff` p99 | Write p99 | Slowest | $ per million | Steal |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Uniform | 32 | 101.4 | 95 | 91.6 | 281 | 0.88 | 36 |
+| Zipf | 17 | 101.9 | 96 | 90.6 | 217 | 0.71 | 2 |
+
+Both miss 100 and 90 ms by 1 to 2 ms. Of the writes over 90 ms, two thirds spent most of their excess in the commit, and most others on hops through young JVMs. The uniform run had one second in which the commits of
+seven replicas took 150 to 190 ms, without a stall of over 25 ms. Its cause was not traced.
+
+**Joins that wait do hide load.** A joiner's proposals queue behind the drains' and share their pace, so in this deploy 8 keys moved in joins, and a replica held up to 11,500 keys, against a mean of 5,000.
+With spare cores that costs a few milliseconds:
+
+| Write p99 at the replicas, by the holder's keys | 3,000 to 6,000 | 6,000 to 9,000 | More |
+| --- | ---: | ---: | ---: |
+| Not restarted yet | 80 | 82 | 88 |
+| Restarted | 89 | 88 | 95 |
+
+A full old replica is as fast as a young one with its share, so moving those keys would gain nothing, as the trial above showed. Replicas without that headroom need a slower deploy.
+
+**Head puts are $0.73 of a deploy's $0.88,** at one for each move and 1.75 moves for each key and pass. A restart under the same name takes a key away and back, and here each key is written every 5 s, so it needs a holder in between. No mechanism was found that saves those puts.

@@ -60,3 +60,23 @@ A key that is unloaded, in a checkpoint, or has over 1 MiB outside its pages mov
 - That the acquire's copies needed no code of their own. If the successor's first write is too large for a batch, the acquire was an empty record, which would have hidden the predecessor's last writes. It now has the copies alone.
 - That the move of the put was neutral for CPU. See above.
 - That a repeated offer could be tested by resending its message. The peer transport dropped it, and the mutant without the token check survived.
+
+## Large heads on the regional bucket
+
+With Zipf keys, most bracketed writes are those of a few hot keys. Such a key has up to 512 KB of logged writes, which about double its head put, and its writes waited for that put.
+
+| Option | Judgement |
+| --- | --- |
+| A checkpoint before the release | Costs further puts, and writes id pages that the successor has not loaded. Not built |
+| Reserve every round | Moves all head puts of a drain to one core, and a small head is no slower than a commit. Not built |
+| **Reserve the round of a key with 32 KB or more outside its pages** | Chosen. It needs no further put and no new rule. Every grant now has a token, and the holder decides |
+
+Real processes over HTTP, one run of each; times in ms.
+
+| Fleet | Build | Bracketed p99 | Blocked writes | Their p99 |
+| --- | --- | ---: | ---: | ---: |
+| 4 replicas at 2,500 writes/s on six shared cores, 4 restarts | Without | 262 | 432 | 369 |
+| | With | 145 | 168 | 168 |
+| 16 replicas at 15,000 writes/s, 17 restarts | With | 102 | 1,243 | 148 |
+
+The large fleet reserved 180 rounds in 120,000 moves. It had [123 ms](deploy-tail.md) before, in a build that also differed in other ways.

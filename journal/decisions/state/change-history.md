@@ -95,7 +95,7 @@ a second GET. With 400 replicas, 16 of them do all merges.
 | Option | Verdict |
 | --- | --- |
 | In the key's `Delta`, like its request ids | Needs no rule for runs, trims or heads. But every offer, takeover and recovery would carry 5 s of records, so handoffs and failovers pay |
-| **Beside the batch, in the log** | Chosen. Takeovers never see them. Each batch's records are compressed, and a root compresses its small batches again together |
+| **Beside the batch, in the log** | Chosen. Takeovers never see them. Each batch is [compressed](../commit/segment-size.md), and a root compresses its small batches again together |
 
 That choice needed three rules.
 
@@ -135,6 +135,8 @@ Real processes shared four cores with the emulator and the generator, on a busy 
 - With the cores shared with other tests, the hot key reached only 25,000 writes/s, and writes timed out. The heap peaked at 414 MB. That run has no counterpart without history.
 - The throughput profile has no single gap. Each record is compressed three times, for its commit, its interval object and its run, and the replica uploads 680 bytes for each write in place of 260. The figures omit the two later merges.
   Untried: sorting a large commit's records at once, so that its blocks go into the interval object unchanged; and moving a hot key's records into its run, as its deltas are.
+- At saturation, roots are the likely source of most added uploads. One replica at 110,000 writes/s built only 2.5 interval objects a second, and each of its 12 roots a second repeated the records that waited. It uploaded 1,000 to 1,170 bytes for each write, against 340 to 400 without history.
+  Each 256 KB step of a build waits for the saturated event queue. With at most four steps, it built 9 objects a second and uploaded 760 to 990 bytes. That was not kept: on a busy machine, three runs of each did not show a gain in throughput.
 - The first version let all partitions ingest in the same second with 32 requests each, which raised the simulated p99 of those seconds from 78 to 173 ms. Four requests at a time and a jitter removed that.
 - A reader that was behind listed `changes/` and the members for every run, and could not catch up on a store with short pages. It now lists only beyond the manifest's end.
 

@@ -98,3 +98,18 @@ A correction of that estimate must lower the threshold too. A small hump remains
 ## What remains
 
 Moves are a fifth of the reference bill, at one head put each. A restart under the same name moves each key out and back. Avoiding that would leave the keys without a holder during the restart, so it was not built.
+
+## With the change history
+
+The model now includes the history, but for the merges of its runs, which begin after about an hour. One seed each, in dollars per million writes:
+
+| | 16 replicas, 15,000/s | Reference, a move of each key an hour |
+| --- | ---: | ---: |
+| Segments and their reservations | 0.048 | 0.047 |
+| Roots, runs and membership | 0.017 | 0.021 |
+| History | 0.009 | 0.011 |
+| Checkpoints and pages | 0.019 | 0.025 |
+| Moves | | 0.019 |
+| **Total** | **0.093** | **0.123** |
+
+The reference **misses**, also without the history. Its segments cost $0.034 before groups were [bounded by their messages](../commit/busy-writer.md). 125 writes for each put would save about $0.007 by calculation, for about 6 ms of a p99 that has no room either.
