@@ -50,4 +50,15 @@ Replicas with two visible processors and different options ran in one cluster on
 | The default inlining limits | 2.6 times the compile time for the same CPU afterwards |
 | Three to four times the thresholds of C2 | 20% less compile time in the first minute, and 25% more CPU in the event loops meanwhile |
 
+A later pass tried to make the profiling code cheaper. Five replicas at 375 writes/s each shared four cores, in one run. The figures are µs per write, without and of the compilers.
+
+| Options | Seconds 0 to 8 | 8 to 16 | 80 to 88 |
+| --- | --- | --- | --- |
+| C1 | 771 + 35 | 895 + 24 | 938 + 1 |
+| C2 | 894 + 750 | 824 + 1,134 | 593 + 35 |
+| C2, `-C1ProfileBranches` | 894 + 926 | 860 + 1,228 | 603 + 58 |
+| C2, also without profiles of casts, inlined calls and types | 874 + 818 | 829 + 1,086 | 648 + 37 |
+
+No option shortened the slow phase. It lasts under 16 s while a core is idle, and most of its cost is the compiler itself. The next step is `SCHED_IDLE` for that thread, with its time left out of `CpuPacer`. Neither was measured.
+
 The ideal is plain C1 code until the join has ended, and C2 afterwards. JDK 17 has no supported way to change the tiers of a running JVM: a compiler directive that excludes a method does so for good.
