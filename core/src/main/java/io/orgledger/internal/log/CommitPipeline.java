@@ -281,7 +281,7 @@ final class CommitPipeline {
     rootWriter.putRoot(
         root,
         pacer.getLastStartNanos(),
-        isStreaming() ? MIN_STREAMING_HEDGE_NANOS : 0,
+        isStreaming() && !stream.isWriterStalled() ? MIN_STREAMING_HEDGE_NANOS : 0,
         latencyNanos -> {
           nextCommitUrgent |=
               hasOverdueWrites(latencyNanos) && hedging.tryHedgeImmediately(scheduler.getNanos());
@@ -293,8 +293,8 @@ final class CommitPipeline {
           committing = false;
           barrier.completeRequest(callbacks, pacer.getLastStartNanos());
         });
-    // If the stream is late too, the put waits in a queue that a hedge would join.
-    rootWriter.restrictHedges(() -> !stream.isLate());
+    // If the link delays the stream too, the put waits in a queue that a hedge would join.
+    rootWriter.restrictHedges(() -> !stream.isLate() || stream.isWriterStalled());
     if (isRootUrgent()) {
       rootWriter.hedgeUnlessCongested();
     }

@@ -28,6 +28,9 @@ final class FallbackBackoff {
   /** Null unless a measured root is in flight. */
   private @Nullable Long rootStartNanos;
 
+  /** The end of the latest root, if it was measured and within the tolerated latency. */
+  private @Nullable Long promptEndNanos;
+
   /** Creates a backoff that is 0 until a root takes longer than {@code toleratedNanos}. */
   FallbackBackoff(long toleratedNanos) {
     this.toleratedNanos = toleratedNanos;
@@ -43,7 +46,13 @@ final class FallbackBackoff {
   void recordRootEnd(long nowNanos) {
     peakNanos = Math.min(MAX_PEAK_NANOS, getLatencyNanos(nowNanos));
     peakEndNanos = nowNanos;
+    promptEndNanos = rootStartNanos != null && peakNanos <= toleratedNanos ? nowNanos : null;
     rootStartNanos = null;
+  }
+
+  /** Returns whether the latest root was a prompt fallback that ended after {@code sinceNanos}. */
+  boolean hasPromptRootSince(long sinceNanos) {
+    return promptEndNanos != null && promptEndNanos - sinceNanos > 0;
   }
 
   /** Returns the time to add to each timeout after which roots replace the stream. */

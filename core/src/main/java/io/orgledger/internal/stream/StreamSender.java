@@ -218,6 +218,11 @@ public final class StreamSender {
     return state == State.LATE || (state == State.ATTACHED && lastSavedBatch < lastLateBatch);
   }
 
+  /** Returns whether a prompt root has shown that the writer, not the link, delays the stream. */
+  public boolean isWriterStalled() {
+    return state == State.LATE && backoff.hasPromptRootSince(stateStartNanos);
+  }
+
   /** Returns whether roots have recently been as late as the stream, as on a saturated link. */
   public boolean isCongested() {
     return backoff.getDelayNanos(scheduler.getNanos()) > 0;

@@ -138,6 +138,20 @@ class StreamScenarioTest {
   }
 
   @Test
+  void hedgesFallbackRootOnceEarlierOneWasPrompt() {
+    Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
+    group.writer().getProcess().pause();
+    scenario.saveWrites(group.holder(), 1);
+    HeldRequest straggler = store.holdNext(Scenario.matchCommits(group.holder()));
+
+    Call call = scenario.submitWrite(group.holder());
+    scenario.waitUntil(straggler::isCaptured);
+    world.runFor(Duration.ofMillis(300));
+
+    assertThat(call.isAcknowledged()).isTrue();
+  }
+
+  @Test
   void sealsCrashedHolderByCloseWithoutTombstones() {
     Group group = startAttachedGroup(RARE_ROOTS);
 
