@@ -73,6 +73,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [failure-detection](decisions/membership/failure-detection.md) | Ring monitors and the seal wait | Current |
 | [fast-failover](decisions/membership/fast-failover.md) | The early fence, first-use work, huge pages and the tolerated stall | Current |
 | [failover-stalls](decisions/membership/failover-stalls.md) | The profile of the survivors after a kill, and the index of a root without its deltas | Current |
+| [failover-bursts](decisions/membership/failover-bursts.md) | Kills, pauses, partitions and S3's limits at 16 replicas: unpaced prefetches, early duplicates and hedged fallbacks | Current |
 | [gossip-and-partitions](decisions/membership/gossip-and-partitions.md) | Gossip, relays and the partition rule | Current |
 | [health](decisions/membership/health.md) | A replica gives up its keys if a peer would serve them better | Current |
 | [joining](decisions/membership/joining.md) | Which replicas may join | Current |

@@ -62,6 +62,8 @@ The slowest writes were sent up to 100 ms before that refusal. Each step waits f
 
 ## Open
 
+[Later work](failover-bursts.md) addresses the first two items, and has figures with S3's limits.
+
 - **Many of the slowest takeovers had no hint**, seven of eight in one run. They read their head and then their records after the seal, which adds about 70 ms. Whether those calls waited long enough for a hint was not traced.
 - The fence is the longest step. A monitor that is attached to the dead writer's stream knows its name and last confirmed slot, so it could list beside the root's get.
 - After the loss of a third, the slowest calls reached their successors after 450 to 500 ms, at their fifth or sixth attempt, and waited there for another 300 to 580 ms. All three that were traced went to the survivor with the longest stall.
