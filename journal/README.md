@@ -52,6 +52,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [late-events](decisions/ledger/late-events.md) | Old id runs are partitioned by timestamp | Current |
 | [ledger-namespace](decisions/ledger/ledger-namespace.md) | The ledger's entries have their own namespace | Current |
 | [ledger-usage-layout](decisions/ledger/ledger-usage-layout.md) | How meters and quarter hours are stored | Current |
+| [previews-tiers-and-debits](decisions/ledger/previews-tiers-and-debits.md) | Invoice previews, tiered prices, and events in transactions | Current |
 | [restored-invoice-numbers](decisions/ledger/restored-invoice-numbers.md) | Invoice numbers after a restore | Current |
 | [restore-to-a-time](decisions/ledger/restore-to-a-time.md) | Restoring chosen organizations on a live fleet | Current |
 | [run-claims](decisions/ledger/run-claims.md) | Stored run claims | Current |

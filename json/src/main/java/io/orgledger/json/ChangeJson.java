@@ -113,11 +113,15 @@ public enum ChangeJson {
 
   private static void putLine(JsonWriter json, InvoiceLine line) {
     boolean hasUsage = !line.getMeter().isEmpty();
+    boolean hasTiers = line.getTierChargesCount() > 0;
     json.putText("description", line.getDescription())
         .putNumber("amount", line.getAmount())
         .putText("meter", hasUsage ? line.getMeter() : null)
         .putText("quantity", hasUsage ? line.getQuantity() : null)
-        .putText("unit_price", hasUsage ? line.getUnitPrice() : null);
+        .putText("unit_price", hasUsage && !hasTiers ? line.getUnitPrice() : null);
+    if (hasTiers) {
+      PriceJson.putTierCharges(json, line);
+    }
   }
 
   private void putJob(JsonWriter json, Difference.Item<Job> item) {

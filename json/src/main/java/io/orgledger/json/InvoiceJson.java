@@ -9,10 +9,6 @@ import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRecreation;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Payment;
-import io.orgledger.ledger.proto.UnitPrice;
-import io.orgledger.ledger.usage.Usage;
-import io.orgledger.ledger.value.Identifiers;
-import io.orgledger.ledger.value.Rejections;
 import java.util.List;
 import java.util.Locale;
 
@@ -57,20 +53,10 @@ public final class InvoiceJson {
               .setAmount(line.getInteger("amount")));
     }
     if (fields.has("usage")) {
-      JsonFields prices = fields.getObject("usage").getObject("unit_prices");
-      request.setUsageBeforeMillis(0);
-      // Before the conversion, since a price takes ten times the memory of its JSON.
-      Rejections.checkLimit(
-          "usage.unit_prices", prices.getNames().size(), Usage.MAX_METER_COUNT, "meters");
-      for (String meter : prices.getNames()) {
-        if (!prices.has(meter)) {
-          continue;
-        }
-        request.addUnitPrices(
-            UnitPrice.newBuilder()
-                .setMeter(Identifiers.checkIdentifier("a priced meter", meter))
-                .setPrice(prices.getDecimal(meter)));
-      }
+      request
+          .setUsageBeforeMillis(0)
+          .addAllUnitPrices(
+              PriceJson.parsePrices(fields.getObject("usage").getObject("unit_prices")));
     }
     if (fields.has("metadata") && !fields.getObject("metadata").getNames().isEmpty()) {
       request.setMetadataJson(fields.getJson("metadata"));
@@ -183,9 +169,7 @@ public final class InvoiceJson {
     putMetadata(json, template.getMetadataJson());
     if (template.hasUsageBeforeMillis()) {
       json.beginObject("usage").beginObject("unit_prices");
-      template
-          .getUnitPricesList()
-          .forEach(price -> json.putText(price.getMeter(), price.getPrice()));
+      template.getUnitPricesList().forEach(price -> PriceJson.putPrice(json, price));
       json.endObject().endObject();
     }
   }
@@ -203,10 +187,12 @@ public final class InvoiceJson {
               .putText("description", line.getDescription())
               .putNumber("amount", line.getAmount());
           if (!line.getMeter().isEmpty()) {
-            element
-                .putText("meter", line.getMeter())
-                .putText("quantity", line.getQuantity())
-                .putText("unit_price", line.getUnitPrice());
+            element.putText("meter", line.getMeter()).putText("quantity", line.getQuantity());
+            if (line.getTierChargesCount() > 0) {
+              PriceJson.putTierCharges(element, line);
+            } else {
+              element.putText("unit_price", line.getUnitPrice());
+            }
           }
         });
   }

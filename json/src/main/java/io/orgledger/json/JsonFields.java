@@ -100,6 +100,11 @@ public final class JsonFields {
     return findMember(name) != JsonDocument.ABSENT;
   }
 
+  /** Returns whether the member {@code name} is present and is an object. */
+  public boolean hasObject(String name) {
+    return has(name) && document.getToken(findMember(name)) == JsonToken.START_OBJECT;
+  }
+
   /** Returns a string, or the digits of an integer. */
   public String getText(String name) {
     int node = getRequired(name);

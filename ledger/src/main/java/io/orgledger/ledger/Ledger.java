@@ -52,6 +52,7 @@ public final class Ledger {
         .addCommand(Deliveries.CANCEL)
         .addQuery(Deliveries.LIST)
         .addCommand(Transactions.APPLY)
+        .addCommand(Transactions.APPLY_WITH_EVENT)
         .addQuery(Entries.GET)
         .addQuery(Entries.LIST)
         .addCommand(Organizations.ERASE_AND_GET_PAUSED)

@@ -2,6 +2,7 @@ package io.orgledger.ledger.entry;
 
 import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
 
+import io.orgledger.api.Change;
 import io.orgledger.api.Command;
 import io.orgledger.api.Limits;
 import io.orgledger.api.RejectedException;
@@ -15,6 +16,7 @@ import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.TransactionResult;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -38,6 +40,18 @@ public final class Transactions {
           1,
           Codecs.of(TransactionRequest::parseFrom),
           Codecs.of(TransactionResult::parseFrom),
+          Transactions::applyWithoutEvent);
+
+  /**
+   * Like {@link #APPLY}, and one operation may be a usage event. A holder of release 0.2.0 lacks
+   * this version, so the request is unavailable until the key has a newer one.
+   */
+  public static final Command<TransactionRequest, TransactionResult> APPLY_WITH_EVENT =
+      newCommand(
+          APPLY.getName(),
+          2,
+          APPLY.getInputCodec(),
+          APPLY.getResultCodec(),
           Transactions::applyTransaction);
 
   private static final int MAX_ELEMENT_COUNT = 1000;
@@ -56,6 +70,25 @@ public final class Transactions {
 
   private Transactions() {}
 
+  /** Returns the earliest version of the command that can apply {@code request}. */
+  public static Command<TransactionRequest, TransactionResult> selectCommand(
+      TransactionRequest request) {
+    return hasEvent(request) ? APPLY_WITH_EVENT : APPLY;
+  }
+
+  /** Returns the event that {@code change} has saved through {@link #APPLY_WITH_EVENT}, or null. */
+  public static @Nullable UsageEvent findSavedEvent(Change change) {
+    return change.getCommandName().equals(APPLY_WITH_EVENT.getName())
+            && change.getCommandVersion() == APPLY_WITH_EVENT.getVersion()
+            && change.findRejectionCode() == null
+        ? TransactionEvents.findEvent(APPLY_WITH_EVENT.getInputCodec().decode(change.getInput()))
+        : null;
+  }
+
+  private static boolean hasEvent(TransactionRequest request) {
+    return request.getOperationsList().stream().anyMatch(EntryOperation::hasEvent);
+  }
+
   /** Checks everything that does not depend on the organization's state. */
   public static TransactionRequest checkRequest(TransactionRequest request) {
     Rejections.checkLimit(
@@ -71,8 +104,11 @@ public final class Transactions {
         throw new InvalidInputException("a condition must have exists, equals or version");
       }
     }
+    TransactionEvents.findEvent(request);
     for (EntryOperation operation : request.getOperationsList()) {
-      Identifiers.checkIdentifier("name", operation.getName());
+      if (!operation.hasEvent()) {
+        Identifiers.checkIdentifier("name", operation.getName());
+      }
       if (operation.hasPutJson()) {
         JsonTexts.checkJson("value", operation.getPutJson());
       }
@@ -80,6 +116,15 @@ public final class Transactions {
       Rejections.checkLimit("value", operation.getPutJsonBytes().size(), MAX_VALUE_BYTES, "bytes");
     }
     return request;
+  }
+
+  /** Past reads decode only the inputs of version 2, so they would lack an event's properties. */
+  private static TransactionResult applyWithoutEvent(
+      Transaction transaction, TransactionRequest request) {
+    if (hasEvent(request)) {
+      throw new InvalidInputException("an event operation requires Transactions.APPLY_WITH_EVENT");
+    }
+    return applyTransaction(transaction, request);
   }
 
   private static TransactionResult applyTransaction(
@@ -97,6 +142,7 @@ public final class Transactions {
         case PUT_JSON -> Entries.putEntry(transaction, name, operation.getPutJsonBytes());
         case DELETE -> transaction.delete(EntryNames.ofApplicationEntry(name));
         case ADD -> sum = applyAddition(transaction, name, operation.getAdd());
+        case EVENT -> TransactionEvents.recordEvent(transaction, operation.getEvent());
         case TYPE_NOT_SET -> throw new InvalidInputException("an operation must have a type");
       }
       result.addSums(sum);
@@ -107,7 +153,7 @@ public final class Transactions {
   /** Returns the entries of the first puts and deletes, whose old values a restore needs. */
   private static List<String> listReplacedNames(TransactionRequest request) {
     return request.getOperationsList().stream()
-        .filter(operation -> !operation.hasAdd())
+        .filter(operation -> operation.hasPutJson() || operation.hasDelete())
         .limit(MAX_REPLACED_LEAF_COUNT)
         .map(operation -> EntryNames.ofApplicationEntry(operation.getName()))
         .toList();
@@ -131,6 +177,8 @@ public final class Transactions {
     for (EntryOperation operation : request.getOperationsList()) {
       if (operation.hasAdd()) {
         names.add(EntryNames.ofApplicationEntry(operation.getName()));
+      } else if (operation.hasEvent()) {
+        names.add(EntryNames.ofMeter(operation.getEvent().getMeter()));
       }
     }
     return names;

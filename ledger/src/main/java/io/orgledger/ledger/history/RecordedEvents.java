@@ -7,6 +7,7 @@ import io.orgledger.api.Change;
 import io.orgledger.api.EntryChange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
+import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.storage.EntryNames;
@@ -36,6 +37,10 @@ public final class RecordedEvents {
     UsageEvent sent = UsageChanges.findSentEvent(change);
     if (sent != null) {
       return new RecordedEvent(change.findRequestId(), sent, change.getVersion());
+    }
+    UsageEvent included = Transactions.findSavedEvent(change);
+    if (included != null) {
+      return new RecordedEvent(null, included, change.getVersion());
     }
     if (!change.getCommandName().equals(Jobs.FIRE.getName())) {
       return null;

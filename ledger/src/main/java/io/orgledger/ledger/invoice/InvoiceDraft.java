@@ -2,6 +2,7 @@ package io.orgledger.ledger.invoice;
 
 import com.google.protobuf.CodedOutputStream;
 import io.orgledger.api.Codec;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -19,6 +20,10 @@ import java.util.Map;
 
 /** Validates an invoice request, and computes its lines and total. */
 public final class InvoiceDraft {
+  /** The limit on the tiers of all prices of one request. */
+  public static final int MAX_TIER_COUNT = 10_000;
+
+  private static final int TIERS_FEATURE_LEVEL = 3;
   private static final int MAX_LINE_COUNT = 1000;
   private static final int MAX_PRICE_COUNT = 10_000;
   private static final int MAX_DESCRIPTION_BYTES = 4096;
@@ -74,6 +79,20 @@ public final class InvoiceDraft {
     }
   }
 
+  /**
+   * Refuses tiers while a replica of 0.2.0 may hold the key. Only new input is checked: a stored
+   * job also runs at a holder that has not yet learned of the level's rise.
+   */
+  public static void checkFeatureLevel(Transaction transaction, InvoiceRequest request) {
+    if (transaction.getFeatureLevel() < TIERS_FEATURE_LEVEL
+        && request.getUnitPricesList().stream().anyMatch(UnitPrice::hasTiered)) {
+      throw new RejectedException(
+          Rejections.INVALID_STATUS,
+          "tiered prices need feature level %d, but the cluster has %d; finish the upgrade and run 'orgledger migrate'"
+              .formatted(TIERS_FEATURE_LEVEL, transaction.getFeatureLevel()));
+    }
+  }
+
   /** Returns the invoice without a number, and marks the usage on its lines as billed. */
   static Invoice.Builder buildInvoice(Transaction transaction, InvoiceRequest request) {
     Invoice.Builder invoice =
@@ -117,14 +136,20 @@ public final class InvoiceDraft {
             .build();
   }
 
-  private static Map<String, BigDecimal> parsePrices(InvoiceRequest request) {
+  private static Map<String, MeterPrice> parsePrices(InvoiceRequest request) {
     Rejections.checkLimit(
         "usage.unit_prices", request.getUnitPricesCount(), MAX_PRICE_COUNT, "meters");
-    Map<String, BigDecimal> prices = new HashMap<>();
+    Rejections.checkLimit(
+        "usage.unit_prices",
+        request.getUnitPricesList().stream()
+            .mapToLong(price -> price.getTiered().getTiersCount())
+            .sum(),
+        MAX_TIER_COUNT,
+        "tiers");
+    Map<String, MeterPrice> prices = new HashMap<>();
     for (UnitPrice unitPrice : request.getUnitPricesList()) {
       String meter = Identifiers.checkIdentifier("a priced meter", unitPrice.getMeter());
-      BigDecimal price = Decimals.parseDecimal("the price of " + meter, unitPrice.getPrice());
-      if (prices.put(meter, price) != null) {
+      if (prices.put(meter, MeterPrice.parsePrice(unitPrice)) != null) {
         throw new InvalidInputException("usage.unit_prices", "have each meter once", meter);
       }
     }

@@ -28,7 +28,7 @@ final class InvoiceUsage {
    */
   static void addLines(
       Transaction transaction,
-      Map<String, BigDecimal> prices,
+      Map<String, MeterPrice> prices,
       long beforeMillis,
       Invoice.Builder invoice) {
     Instant before = Instant.ofEpochMilli(beforeMillis);
@@ -76,15 +76,16 @@ final class InvoiceUsage {
     return invoice.hasUsageLineCount() ? getSums(invoice) : getFormat1Sums(invoice);
   }
 
-  private static InvoiceLine.Builder newLine(String meter, UsageSum sum, BigDecimal price) {
-    return InvoiceLine.newBuilder()
-        .setDescription(meter)
-        .setMeter(meter)
-        .setQuantity(Decimals.formatDecimal(sum.quantity()))
-        .setUnitPrice(Decimals.formatDecimal(price))
-        .setAmount(Decimals.toAmount("the amount of " + meter, sum.quantity().multiply(price)))
-        .setFromMillis(sum.fromMillis())
-        .setLatestMillis(sum.latestMillis());
+  private static InvoiceLine.Builder newLine(String meter, UsageSum sum, MeterPrice price) {
+    InvoiceLine.Builder line =
+        InvoiceLine.newBuilder()
+            .setDescription(meter)
+            .setMeter(meter)
+            .setQuantity(Decimals.formatDecimal(sum.quantity()))
+            .setFromMillis(sum.fromMillis())
+            .setLatestMillis(sum.latestMillis());
+    BigDecimal amount = price.priceQuantity(sum.quantity(), line);
+    return line.setAmount(Decimals.toAmount("the amount of " + meter, amount));
   }
 
   private static Map<String, UsageSum> getSums(InvoiceOrBuilder invoice) {

@@ -258,6 +258,7 @@ public final class Invoices {
           "invoice " + InvalidInputException.quoteText(request.getId()) + " already exists");
     }
     if (transaction.getFiredTimer() == null) {
+      InvoiceDraft.checkFeatureLevel(transaction, request);
       InvoiceDraft.checkCurrency(request.getCurrency());
       InvoiceDraft.checkPeriodEnd(request);
     }

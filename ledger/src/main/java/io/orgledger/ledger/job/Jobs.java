@@ -110,6 +110,7 @@ public final class Jobs {
             throw new InvalidInputException("next_run_at requires cron");
           }
           checkCurrency(definition);
+          InvoiceDraft.checkFeatureLevel(transaction, definition.getInvoice());
           Instant now = transaction.getTime();
           Instant firstRun =
               getValidatedFirstRun(definition, nextRun == null ? now : nextRun.minusNanos(1));
@@ -138,6 +139,7 @@ public final class Jobs {
     Instant now = transaction.getTime();
     Instant firstRun = getValidatedFirstRun(definition, now);
     checkCurrency(definition);
+    InvoiceDraft.checkFeatureLevel(transaction, definition.getInvoice());
     Job previous = JobStore.findJob(transaction, definition.getId());
     if (previous == null
         || !previous.getDefinition().getInvoice().equals(definition.getInvoice())) {

@@ -11,11 +11,12 @@ public final class Rejections {
   /** An invoice with this id exists. */
   public static final String ALREADY_EXISTS = "already_exists";
 
-  /** The status of the invoice, job or delivery does not allow the operation. */
+  /** The status of the invoice, job or delivery, or the feature level, forbids the operation. */
   public static final String INVALID_STATUS = "invalid_status";
 
   /**
-   * A collection is too old to be resent, or a run may already be billed. An operator must decide.
+   * A collection is too old to be resent, a run may already be billed, or a tiered price meets a
+   * negative quantity. An operator must decide.
    */
   public static final String CONFIRMATION_REQUIRED = "confirmation_required";
 

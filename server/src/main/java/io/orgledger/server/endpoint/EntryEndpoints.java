@@ -31,7 +31,7 @@ record EntryEndpoints(OwnerCalls owner) {
         EntryJson.parseTransaction(JsonFields.parseObject(exchange.takeBody()));
     Stream<String> writtenNames =
         request.getOperationsList().stream()
-            .filter(operation -> !operation.hasDelete())
+            .filter(operation -> operation.hasPutJson() || operation.hasAdd())
             .map(EntryOperation::getName);
     owner
         .getDotSegments()
@@ -41,7 +41,12 @@ record EntryEndpoints(OwnerCalls owner) {
             Entries.GET,
             writtenNames,
             () ->
-                owner.runCommand(exchange, Transactions.APPLY, request, 200, EntryJson::putResult));
+                owner.runCommand(
+                    exchange,
+                    Transactions.selectCommand(request),
+                    request,
+                    200,
+                    EntryJson::putResult));
   }
 
   private void listEntries(Exchange exchange) {

@@ -7,6 +7,7 @@ import io.orgledger.ledger.proto.Addition;
 import io.orgledger.ledger.proto.ApplicationEntry;
 import io.orgledger.ledger.proto.Condition;
 import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.EventOperation;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.TransactionResult;
 
@@ -65,9 +66,22 @@ public final class EntryJson {
       }
       case "add" ->
           operation.setAdd(parseAddition(fields.allowOnly("type", "name", "amount", "min", "max")));
-      default -> throw fields.newChoiceError("type", "put, delete or add");
+      case "event" -> {
+        return operation.setEvent(parseEvent(fields));
+      }
+      default -> throw fields.newChoiceError("type", "put, delete, add or event");
     }
     return operation.setName(fields.getIdentifier("name"));
+  }
+
+  /** Refuses an {@code id}, with which a caller would expect the deduplication of other events. */
+  private static EventOperation.Builder parseEvent(JsonFields fields) {
+    fields.allowOnly("type", "meter", "quantity", "timestamp", "properties");
+    return EventOperation.newBuilder()
+        .setMeter(fields.getIdentifier("meter"))
+        .setQuantity(fields.getDecimal("quantity"))
+        .setTimestampMillis(fields.getTimeMillis("timestamp"))
+        .setPropertiesJson(fields.has("properties") ? fields.getJson("properties") : "");
   }
 
   private static Addition.Builder parseAddition(JsonFields fields) {

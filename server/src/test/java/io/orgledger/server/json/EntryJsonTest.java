@@ -10,9 +10,9 @@ class EntryJsonTest {
   @Test
   void namesAnUnknownOperationTypeBeforeItsMissingMembers() {
     JsonFields body =
-        JsonFields.parseObject("{\"operations\":[{\"type\":\"event\"}]}".getBytes(UTF_8));
+        JsonFields.parseObject("{\"operations\":[{\"type\":\"transfer\"}]}".getBytes(UTF_8));
 
     assertThatThrownBy(() -> EntryJson.parseTransaction(body))
-        .hasMessageContaining("type must be put, delete or add, got \"event\"");
+        .hasMessageContaining("type must be put, delete, add or event, got \"transfer\"");
   }
 }
