@@ -81,6 +81,8 @@ First-second p99 of the lost keys in ms, without and with the limits, for two se
 | --- | --- | --- |
 | 183 and 191; 173 and 164 | 1,234 and 1,242; 1,312 and 1,310 | 626 and 669; 1,026 and 1,128 |
 
+With all changes, four restarts had a handoff p99 of 80 and 81 ms, and slowest writes of 139 and 160 ms, for one seed.
+
 ## Rejected or not built
 
 | Option | Why not |
