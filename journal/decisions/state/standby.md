@@ -40,8 +40,9 @@ All processes shared three cores and had only the first compiler. Each row is on
 | Reachable | 200 keys, 500 events/s | 22 s | 4.4 s, 6.4 s | 9.7 s | 14.5 s | Nothing of 22,271 events |
 | Killed | The same | 22 s | 4.5 s, 6.5 s | 14.9 s | 20.0 s | The last 2.5 s: 1,218 events and 10 invoices, none of them charged |
 | Reachable | 17,432 keys, one with 10 million request ids; 2,000 events/s | 76 s | 3.8 s, 6.9 s | 13.0 s | 18.3 s | Nothing of 210,913 events |
+| Killed | 4,728 keys, 1,000 events/s, two partitions, beside a test suite | 53 s | 5.6 s, 8.7 s | 16.9 s | 22.4 s | The last 4.5 s: 4,625 events and 18 invoices, none of them charged |
 
-The times count from the command's start or the kill, and the killed case includes the 10 s timeout. The lag's floor is the closed time, which is up to 5 s old, plus four round trips.
+The times count from the command's start or the kill, and the killed cases include the 10 s timeout. The lag's floor is the closed time, which is up to 5 s old, plus four round trips.
 
 The standby's store got 25 to 30 puts and 8 listings a second with 200 keys, and 1,131 puts and 57 listings in the large run, in which many keys were new and needed a creation marker too.
 
@@ -59,7 +60,7 @@ Two designs meet both, and were not built:
 
 - Two replicators on one partition ended each other's erasures forever, in 5 of 60 seeds: an erasure takes several head puts. A conflict now backs off.
 - Each page of records waited for its key's merges and erasure, so a key that fills many pages fell further behind. That work now follows the key's last page.
-- Two of 120 seeds missed the simulator's first liveness check, which kept the load running. Their tiny pages saturated the primary too. The check now stops the load after 30 s; the main simulation stops it at once.
+- Two of 120 seeds missed the simulator's first liveness check, which kept the load running. Their tiny pages saturated the primary too. In seeds with under 16 ids in a page, the check now stops the load after 30 s.
 - In a third, the first copy never ended. I blamed competing replicators, but the simulated store reports shards and lists in the order of names, so the cursor of the keys went back.
 
 ## Open

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class PromotionScenarioTest {
   private static final long FIRST_SEED = Long.getLong("standbySeed", 1);
-  private static final long SEED_COUNT = Long.getLong("standbySeedCount", 12);
+  private static final long SEED_COUNT = Long.getLong("standbySeedCount", 16);
 
   @Test
   void promotesAtConsistentCut() {
