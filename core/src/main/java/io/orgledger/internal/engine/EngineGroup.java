@@ -156,9 +156,13 @@ final class EngineGroup {
   }
 
   void deliverMessage(long primaryLogId, OwnershipMessage message) {
-    handles
-        .get(message.getTargetEngineIndex())
-        .deliverMessage(primaryLogId + message.getSenderEngineIndex(), message);
+    int targetIndex = message.getTargetEngineIndex();
+    int senderIndex = message.getSenderEngineIndex();
+    // A message that names an engine which does not exist is dropped, like a lost one.
+    if (Integer.compareUnsigned(targetIndex, handles.size()) < 0
+        && Integer.compareUnsigned(senderIndex, LogIds.getEngineCount(primaryLogId)) < 0) {
+      handles.get(targetIndex).deliverMessage(primaryLogId + senderIndex, message);
+    }
   }
 
   void onMessagesLost(long logId) {
