@@ -10,6 +10,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A half-closed HTTP connection gets no answer (open)](open/half-closed-connection.md)
 - [A command that halts the JVM stops every holder (open)](open/halting-command-stops-every-holder.md)
 - [An id applies again after 24 hours (open)](open/id-applies-again-after-a-day.md)
+- [A quick deploy of four replicas at the next scale's density failed writes (open)](open/deploy-at-double-density.md)
 - [Key moves on saturated cores delay writes by over 10 s (open)](open/key-moves-saturate-cores.md)
 - [Two kills quarantined a correct operation for good](open/kills-quarantine-correct-operation.md)
 - [A replica that lost its large store packets kept its keys](open/large-packets-keep-keys.md)
@@ -311,6 +312,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A takeover waited for memory that it held itself](fixed/ownership/takeover-waits-for-own-memory.md)
 - [A burst of cold keys delayed loaded keys](fixed/ownership/takeovers-delay-loaded-keys.md)
 - [A survivor took over more keys than its heap fits](fixed/ownership/takeovers-ignore-heap.md)
+- [A damaged partition of the due index stopped its jobs](fixed/ownership/damaged-due-index.md)
 - [In a quick deploy, a write could wait over a second at its key's target](fixed/ownership/write-waits-at-target.md)
 
 ## Fixed: state

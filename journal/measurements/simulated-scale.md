@@ -20,6 +20,33 @@ At 6dbfbe45, with 500 keys for each replica, or 100 in the last row.
 
 [Load classes](../decisions/ownership/load-classes.md) has the causes and the fix of the rows with HTTP.
 
+## After the changes
+
+| Fleet and load | Result |
+| --- | --- |
+| 100 replicas, seed 2: Java client with uniform keys, then HTTP with Zipf keys | p99 98 and 103 ms; then 148 ms for 5 s, and 114 to 118 ms for 35 s. The ratio is 1.15, against a target of 1.25 |
+| 400 replicas, HTTP with Zipf keys from the start | The hottest keys wait for seconds at first. From 24 s on the p99 is 130 to 136 ms, with 23 reduced weights and 20 streams. The ratio to the next row is 1.3 |
+| 400 replicas with 2 million keys, Java client, 4 restarts, before the [changes for real machines](../decisions/ownership/load-classes.md#real-machines) | Write p99 102 ms, handoff p99 104 ms, and $0.095. The 251 bracketed writes had a p99 of 750 ms, all from joins. The slowest write took 1.0 s |
+| The same fleet, a kill | 215 ms in the first second, and 107 ms for other keys. The loss of a third did not fit a heap of 15 GB |
+
+The runs at 400 were stopped before their totals were checked, and count only the writes that ended in their phase. The fleet of 1,000 did not run again.
+
+## A million writes a second
+
+400 replicas with 2,500 writes/s each through the Java client, for 16 s. `--cpu-scale 0.2` gives each write about the 100 µs that a real two-core replica needs. They had 500 keys each and no idle keys, which cost nothing until they are due.
+
+| Figure | Prediction |
+| --- | --- |
+| Write p50; p99 from 2 s on | 46; 76 to 78 ms |
+| Streams; median core | 103; 28% busy |
+| Puts | 11,500 a second, which needs four S3 partitions or more |
+| Streams, logs and history | $0.060 for each million writes |
+| Checkpoints and pages, from `orgledger model --cost keys --replicas 400 --keys 5000000 --rate 1000000 --heap-mb 1024 --changes-per-hour 400` | $0.028, and $0.020 for the moves of a deploy in every hour |
+| A monthly job on 100 million idle keys | $0.0004 (calculated) |
+
+The history was simulated separately at that fleet's 400 interval objects a second, with small records and steps of 3 MB, for 120 s. Between 5,600 and 11,500 objects were stored, so the ingest follows with a lag of up to 30 s.
+It makes about 5,000 GETs a second under one prefix, near the limit of an S3 partition.
+
 ## Work that grows with the fleet
 
 From reading the code, and from the counts of those runs.

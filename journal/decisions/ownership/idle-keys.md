@@ -80,6 +80,22 @@ Three replicas on four shared cores, with 500 active keys and 200 writes/s each,
 
 With change history, a first write needs a commit after the head put: only a log's custody brings a change record from a head to the archive, and an entry could be weeks away.
 
+### With change history
+
+The same command at 9b0a0890, one run each, both at once and beside a third benchmark. The fleet with 5,000 idle keys shared five cores with its store and generator, so only its counts compare. No write failed, and all totals and invoices were right.
+
+| Idle keys for each replica | 5,000 | 250,000 | Target |
+| --- | --- | --- | --- |
+| Drain: puts; seconds to retirement | 14,684; 12.7 | 14,089; 6.0 | 1.25 times |
+| Kill: puts; seconds to retirement | 18,113; 9.9 | 18,074; 9.2 | 1.25 times |
+| Live heap, MB | 73 | 87 | 1.25 times |
+| A moved key's first write, p99 in ms: drain; kill | 120; 1,707 | 127; 970 | |
+| First write p99, ms: released keys; imported keys | 171; 212 | 168; 176 | 200 |
+| Lateness p99: 800 jobs over 10 s, ms; 5,000 on each replica at once, s | 4; 24.8 | 3; 24.0 | 2,000; 60 |
+| Write p99, ms: steady; in that burst; in a scan | 190; 137; 159 | 92; 84; 108 | 200 |
+
+Four replicas replaced a million due markers in 65 s. That took 128 s while each listed all of them. A quick deploy at this density with a day's request ids [failed writes](../../bugs/open/deploy-at-double-density.md).
+
 ## Not built
 
 - **Owner reads from an idle head.** Such a read is linearizable without a takeover, so a scan would cost one get for each key, and no put. It needs a rule for when repeated reads should take the key over. Today a scanned key stays held for the idle timeout, and moves in a deploy meanwhile.

@@ -37,6 +37,22 @@ The builds are cumulative, so the changes within one row have no figures of thei
 
 One key with 9,300 writes/s among 100 replicas, on a machine of 0.86 times the median cost: before, its writes were still refused after 9 s. Afterwards the fleet's p99 was 123 ms after 8 s.
 
+## Real machines
+
+Two runs on 100 one-core virtual machines had the changes above, and showed what the simulator lacks.
+
+| Finding | Change |
+| --- | --- |
+| A replica's process had 16% of a core that was 41% busy; the rest was the network's tunnel. With Zipf keys the cores were 80% busy, and no forward was relayed | Load reports and classes use the higher of the process's and the machine's load. So does the choice of hot keys, while the holder has a delay |
+| A holder that packets saturate can have under 30% of its core, and would seal its log as starved (from reading the code) | A holder with a dominant key is never starved |
+| Hosts withheld 30 to 60% of a core for 5 to 20 s. With those and a cold start, weights changed 114 times and 72,000 keys moved without a fault. Their bracketed p99 was 490 ms, against 145 and 180 ms for drains and joins | Without saturation, a first reduction needs 20 s of delay. A delay of twice the peers' makes a member busy, since such a core looks idle |
+| Membership traffic had doubled. In the simulator, slowly spreading classes made each of 400 members send its whole table every 2 s | The digest omits the class |
+
+These changes have unit tests and simulated runs. Their gain on those machines is not measured here.
+
+One of three real one-core replicas with 3,000 HTTP writes/s got a tenth of its core, in one run on a busy machine. It sealed its log after 3 s, and the p99 of single seconds reached 6.6 s.
+From 11 s on it was below 150 ms, and from 30 s on 79 to 102 ms. A replica that is slowed without a backlog now keeps its keys 17 s longer, which was not measured.
+
 ## Not chosen
 
 - **Advertising the CPU load itself, in steps.** Every member would change it with the fleet's load, and each would receive 8 copies of 1,000 records.
