@@ -52,6 +52,14 @@ That run preceded the last three changes below, and was not repeated. One key's 
 | Real, 16 one-core replicas, 10,000 single writes/s for 45 s | p99 101 ms, no refusal. The holder's other keys had 87 ms |
 | Real, 3 two-core replicas, 100,000 writes/s in batches | Missed: 83,000 writes/s, with a growing backlog. This preceded the last change below |
 
+At 9b0a0890, with change history, on four cores of a busy machine, one run each:
+
+| Load | Result |
+| --- | --- |
+| One key on one two-core replica, a closed loop of 15,000 writes in batches | 60,000 writes/s at a p99 of 533 ms, and 19 µs for each. Missed; no profile |
+| The same replica with 100,000 writes/s offered to that key | 55,000 writes/s. The generator's retries saturated its core, and writes timed out after 60 s, also those of other keys |
+| Two one-core replicas, uniform keys, twice their peak of 34,000 writes/s | 83% of the peak. Refusals had a p50 of 1 ms, a p90 of 7 ms and a p99 of 356 ms. Missed |
+
 ## What failed
 
 - **At most 20 ms between packets.** With 36 relays the holder was 97% busy, and the p99 was 183 ms. At 1.5 ms for each link it is 75% busy. That costs 10 ms at 6,000 writes/s.
