@@ -16,7 +16,7 @@ was matched with the collection logs and a CPU profile of each thread. On four c
 
 The last change slows a sender of such bodies by up to four times while that replica also has small requests.
 
-On four cores, with other work on the machine, the p99 was 487 ms before, and 403 ms with the profiler on. With all four changes it was 290 ms, in one run.
+On four cores, with other work on the machine, the p99 was 487 ms before, and 403 ms with the profiler on. With all four changes it was 290 ms. Two runs of later commits had 604 and 448 ms while the machine was busier, the first beside a full CI on the same cores. So these runs do not show the size of the gain.
 
 ## Page faults
 
