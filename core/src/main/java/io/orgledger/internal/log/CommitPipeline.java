@@ -211,11 +211,10 @@ final class CommitPipeline {
   }
 
   private void scheduleRequests() {
-    if (sendTimer == null
-        && stream.isSending()
-        && (accumulator.hasNewRecords() || barrier.needsRequest())) {
-      sendTimer =
-          scheduler.schedule(nextCommitUrgent ? 0 : stream.getSendDelayNanos(), this::sendBatch);
+    boolean hasWork = accumulator.hasNewRecords() || barrier.needsRequest();
+    if (sendTimer == null && stream.isSending() && (hasWork || stream.sendsEveryTick())) {
+      boolean isUrgent = nextCommitUrgent && hasWork;
+      sendTimer = scheduler.schedule(isUrgent ? 0 : stream.getSendDelayNanos(), this::sendBatch);
     }
     if (committing || !lifetime.isActive() || rootTimer != null) {
       return;
@@ -252,6 +251,8 @@ final class CommitPipeline {
       runSet.startMaintenance();
     } else if (isStreaming() && barrier.needsRequest()) {
       barrier.startRootRead();
+    } else if (stream.sendsEveryTick()) {
+      stream.sendEmptyAppend();
     }
     scheduleRequests();
   }

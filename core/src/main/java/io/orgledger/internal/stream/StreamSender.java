@@ -169,6 +169,7 @@ public final class StreamSender {
 
   private long stateStartNanos;
   private long lastBatchNanos;
+  private long lastAppendNanos;
   private long lastRootNanos;
 
   /** Batches leave at this time plus multiples of the put interval. */
@@ -263,6 +264,20 @@ public final class StreamSender {
     return Math.floorMod(sendPhaseNanos - nowNanos - 1, putIntervalNanos) + 1;
   }
 
+  /** Returns whether a tick without a batch needs {@link #sendEmptyAppend}. */
+  public boolean sendsEveryTick() {
+    StreamTier tier = isZonal() ? StreamTier.ZONAL : StreamTier.REGIONAL;
+    return isSending()
+        && tier.hasAppendForEveryTick(planner.getWritesPerSecond(), putIntervalNanos);
+  }
+
+  /** Tells the writer not to wait for a batch, unless an append has left for this tick. */
+  public void sendEmptyAppend() {
+    if (scheduler.getNanos() - lastAppendNanos > putIntervalNanos / 2) {
+      sendAppend(createAppend());
+    }
+  }
+
   /** Adds the batch with the next number, and sends it if the log is attached. */
   public void appendBatch(
       long number, ByteString records, List<RunReference> runs, int writeCount) {
@@ -349,12 +364,7 @@ public final class StreamSender {
       detach();
       return;
     }
-    StreamAppend.Builder append =
-        StreamAppend.newBuilder()
-            .setRootLastBatch(savedRoot.getLastBatch())
-            .setRootStartSlot(savedRoot.getStartSlot())
-            .addAllRootMarkerNumbers(savedRoot.getMarkerNumbersList())
-            .setWritesPerSecond(planner.getWritesPerSecond());
+    StreamAppend.Builder append = createAppend();
     for (StreamBatch batch : batches) {
       if (batch.getNumber() > sendCursor) {
         append.addBatches(batch);
@@ -363,12 +373,25 @@ public final class StreamSender {
     long sentBatch = lastBatch;
     sendCursor = sentBatch;
     highestSentBatch = sentBatch;
+    sendAppend(append);
+    long dueNanos = scheduler.getNanos() + settings.lateNanos();
+    scheduler.schedule(settings.lateNanos(), () -> checkConfirmation(sentBatch, dueNanos));
+  }
+
+  private StreamAppend.Builder createAppend() {
+    return StreamAppend.newBuilder()
+        .setRootLastBatch(savedRoot.getLastBatch())
+        .setRootStartSlot(savedRoot.getStartSlot())
+        .addAllRootMarkerNumbers(savedRoot.getMarkerNumbersList())
+        .setWritesPerSecond(planner.getWritesPerSecond());
+  }
+
+  private void sendAppend(StreamAppend.Builder append) {
+    lastAppendNanos = scheduler.getNanos();
     checkAppend(append);
     peers.sendMessage(
         attachment.getWriterLogId(),
         StreamMessage.newBuilder().setAttachment(attachment).setAppend(append));
-    long dueNanos = scheduler.getNanos() + settings.lateNanos();
-    scheduler.schedule(settings.lateNanos(), () -> checkConfirmation(sentBatch, dueNanos));
   }
 
   private void checkConfirmation(long sentBatch, long dueNanos) {

@@ -1,6 +1,7 @@
 package io.orgledger.internal.stream;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Where a stream keeps its slots, and the timing that follows from the latency of a put there. */
 enum StreamTier {
@@ -23,6 +24,15 @@ enum StreamTier {
     return this == ZONAL
         ? Math.min(ZONAL_INTERVAL_NANOS, settings.putIntervalNanos())
         : settings.putIntervalNanos();
+  }
+
+  /**
+   * Returns whether a holder sends an append before every tick, with or without a batch, so that
+   * the put can start with the last of them. From one write per tick on, most ticks have a batch
+   * anyway (journal/decisions/commit/zonal-latency.md).
+   */
+  boolean hasAppendForEveryTick(int writesPerSecond, long intervalNanos) {
+    return this == ZONAL && writesPerSecond * intervalNanos >= SECONDS.toNanos(1);
   }
 
   /** Returns the least time after which a slot is resent, which is less than a window of slots. */

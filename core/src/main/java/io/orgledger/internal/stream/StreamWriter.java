@@ -183,7 +183,7 @@ final class StreamWriter {
     attachment.lastMessageNanos = scheduler.getEventNanos();
     if (!attachment.tryAppend(append)) {
       closeAttachment(attachment);
-    } else if (hasBatchOfExpectedHolders()
+    } else if (hasAppendOfExpectedHolders()
         && mayStartSlot()
         && clock.tryAdvanceTick(scheduler.getNanos())) {
       putSegment();
@@ -196,13 +196,20 @@ final class StreamWriter {
    * Holders send ahead of the tick in case they are late, so the put need not wait for it. A holder
    * without a batch in the previous slot, such as a joiner with few keys, is not awaited.
    */
-  private boolean hasBatchOfExpectedHolders() {
+  private boolean hasAppendOfExpectedHolders() {
     for (Attachment attachment : attachments.values()) {
-      if (attachment.isOpen() && attachment.isBatchExpected && !attachment.hasNewBatch()) {
+      if (attachment.isOpen() && !attachment.hasNewBatch() && isAppendExpected(attachment)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean isAppendExpected(Attachment attachment) {
+    long intervalNanos = clock.getIntervalNanos();
+    return getTier().hasAppendForEveryTick(attachment.writesPerSecond, intervalNanos)
+        ? scheduler.getEventNanos() - attachment.lastMessageNanos > intervalNanos / 2
+        : attachment.isBatchExpected;
   }
 
   void adaptInterval(GroupLoad load) {
