@@ -3,7 +3,6 @@ package io.orgledger.internal.stream;
 import static io.orgledger.internal.store.ZonalSets.BUCKET_COUNT;
 import static io.orgledger.internal.store.ZonalSets.QUORUM_SIZE;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.ZonalNames;
@@ -20,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class QuorumSink implements SegmentSink {
   /** A bucket with this many puts without an outcome gets only the slots that need it. */
   private static final int MAX_RUNNING_PUT_COUNT = 2 * StreamFormat.WINDOW;
-
-  /** A bucket with more puts than this without an outcome will not be the third to accept soon. */
-  private static final int MAX_PROMPT_PUT_COUNT = 4;
-
-  /** The third acceptance usually follows the second within this time, and needs no markers. */
-  private static final long MARKER_DELAY_NANOS = MILLISECONDS.toNanos(3);
 
   private final long logId;
   private final long streamNumber;
@@ -140,7 +133,6 @@ final class QuorumSink implements SegmentSink {
     private final Consumer<AppendResult> callback;
     private final List<Target> sentTargets = new ArrayList<>(BUCKET_COUNT);
     private final List<Target> acceptedTargets = new ArrayList<>(BUCKET_COUNT);
-    private final List<Target> checkedTargets = new ArrayList<>(BUCKET_COUNT);
     private int countedAcceptanceCount;
     private boolean finished;
 
@@ -182,31 +174,18 @@ final class QuorumSink implements SegmentSink {
         acceptedTargets.add(target);
         if (acceptedTargets.size() == BUCKET_COUNT) {
           finish(AppendResult.SAVED);
-        } else if (!expectsAllAcceptances()) {
-          checkMarkers();
-        } else if (acceptedTargets.size() == QUORUM_SIZE) {
-          scheduler.scheduleUrgently(MARKER_DELAY_NANOS, this::checkMarkers);
+        } else {
+          checkMarker(target);
         }
       }
-    }
-
-    private boolean expectsAllAcceptances() {
-      return sentTargets.size() == BUCKET_COUNT
-          && targets.stream()
-              .allMatch(target -> target.segments.countRunningPuts() <= MAX_PROMPT_PUT_COUNT);
     }
 
     /** An acceptance counts if a marker read that began after it finds the marker (rule 28). */
-    private void checkMarkers() {
-      for (Target target : acceptedTargets) {
-        if (!finished && !checkedTargets.contains(target)) {
-          checkedTargets.add(target);
-          target
-              .bucket
-              .getMarkers()
-              .checkMarker(requireNonNull(target.chain), () -> !finished, this::countAnswer);
-        }
-      }
+    private void checkMarker(Target target) {
+      target
+          .bucket
+          .getMarkers()
+          .checkMarker(requireNonNull(target.chain), () -> !finished, this::countAnswer);
     }
 
     private void countAnswer() {
