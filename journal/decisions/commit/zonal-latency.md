@@ -10,8 +10,8 @@ A write waits for its holder's next send, for the send's lead before the tick, a
 
 | Interval; lead; markers | p50 | p99 | |
 | --- | --- | --- | --- |
-| **5; 2; read 3 ms after the second acceptance** | 13.6 | 20.4 | |
-| 5; 2; read at once | 13.5 | 19.7 | Not built: about 300 more requests a second on each writer |
+| 5; 2; read 3 ms after the second acceptance | 13.6 | 20.4 | |
+| 5; 2; read at once | 13.5 | 19.7 | Built later; see [the timing of a slot](#the-timing-of-a-slot) |
 | 5; 1; after 3 ms | 12.6 | 19.4 | Not built: the hop to the writer has a p99 of 1.1 to 2.5 ms, and a missed tick costs 5 |
 | 4; 1; after 3 ms | 12.1 | 18.2 | Not built: $0.03 more at 6,000 writes/s in a stream |
 | 5; 2; the writer's own bucket lost | 18.4 | 25.6 | |
@@ -42,6 +42,45 @@ The stages of a write inside the replicas, from temporary timestamps, as the mea
 
 In the HTTP run, 56% of the slowest 1% fell into three windows of 100 ms, and its longest collector pause was 31 ms. The client run's was 9 ms, and it is within 1.2 ms of the floor inside the replicas.
 **The writer therefore got no thread of its own**, which could gain at most that.
+
+## The timing of a slot
+
+With the change history, HTTP missed 25 ms by about 1 ms in a typical second. One fleet of 16 replicas ran seven timings in turn, one second each, for 42 s. Six seconds of each are few, so differences below 0.5 ms mean little.
+
+| Timing | Mean p50 | Median p99 | Kept |
+| --- | --- | --- | --- |
+| As before | 17.1 | 25.5 | |
+| A lead of 1 ms | 16.4 | 25.7 | No: missed ticks cancel the gain |
+| Each write is sent at once | 15.6 | 24.3 | No: twice the messages at the writer |
+| A busy holder without a batch sends an empty append, so the put starts with the last append | 16.3 | 24.8 | |
+| A marker is read at each acceptance | 17.1 | 24.2 | |
+| **Both** | 15.9 | 23.1 | Yes |
+| A second send 0.6 ms before the tick, and those marker reads | 15.9 | 23.2 | No: more messages for the same gain |
+
+Empty appends add 7 to 10% to the peer messages, and the marker reads rise from 130 to 410 a second. Neither was measured on a writer without spare CPU.
+The simulator shows no gain from empty appends, presumably because the slowest of its 16 hops takes the whole lead.
+A holder below one write per tick sends no empty appends: it would multiply its messages. Sending one only after a tick with a batch would let the put start before the other holders' batches.
+
+[Performance](../../../docs/performance.md#zonal-buckets) has the table with both changes. It is from a build that selects the timing at run time, and from consecutive runs of `bench --replica-url` against one `orgledger cluster --zonal`. All totals were exact.
+
+## The misses
+
+**Debits through HTTP: 28.7 ms,** and 29.2 ms in a run before these changes. The median second has 24 ms. In both runs, two stalls of 40 to 60 ms in the commits held most of the slow writes. No collector pause exceeded 17 ms, and the host withheld 81 and 97 CPU-seconds.
+The emulators also share one disk. I did not separate these causes. The seven streams of the first debit run did not recur.
+
+**Handoff: 38.1 ms** in 15 restarts with 2,780 bracketed writes, while all writes had 31.2 ms. With 80,000 keys, heaps of 512 MB and the earlier timing, it was 59 ms, with 418 collector pauses in 70 s.
+I took that for page misses, but there was one page GET for each move. What remains:
+
+- A process under 30 s old has collector pauses of 34 ms at the median, against 11 ms later, and runs cold code. Every joiner is one, so handoffs meet it more often than other writes do.
+- A change of the stream writer sends all its holders through a regional put and a read, which delays about 250 writes. It happened once in that run, and five times in the other. A root that names both attachments would avoid it, but changes rules 13 to 16, and was not built.
+
+**The loss of a zone on 100 separate machines: 7.6 s,** with the earlier timing. The 34 seals took 1.9 to 5.0 s. Every sealer reads all segments of its log's stream since the last root, and the zonal reads totalled 670 MB; the two remaining emulators were 95% busy.
+One scan for all logs of a stream would divide that by 17, and was not built. The median write then stayed near 95 ms for 25 s, with the busiest machines at 70 to 90%. Two causes are likely, and neither is confirmed:
+
+- The interval follows the process's CPU load, which omits the kernel's work on packets. That was most of those machines' load.
+- `SegmentPacer` takes only a latency above 100 ms for a queue, in either tier. With 25 ms, a simulated saturated writer had a p99 of 119 ms against 207, but one with spare CPU gained nothing, and its slowest write after the loss of a zone rose from 4.6 to 6.5 s. That is one seed, so the threshold is unchanged.
+
+Simulated at 399 replicas with 500 keys each and `--cpu-scale 0.1`, the slowest write takes 3.7 s. That fleet costs $0.137 per million writes at 150,000 writes/s, plus $0.011 for the history and $0.028 for checkpoints.
 
 ## Regional requests on the path
 
