@@ -12,3 +12,6 @@ The commit stream, change history, weights and relays have never run on separate
 | 3. What does the zonal tier give over a network, also when a zone is lost? | Loopback has no delay, and a lost zone is only a stopped process | About 30 two-core replicas in three zones |
 | 4. Does the first table of targets hold at the reference scale? | The hottest key's load and the fan-out of a takeover grow with the fleet | 400 replicas, after 1 and 2 are answered |
 | 5. Do connections, gossip and streams stay bounded at 1,000 replicas? | 1,000 JVMs do not fit | Four replicas on a machine, briefly |
+
+A sixth question came from the run for question 2, in which the median core was 80% busy and the JVM had less than a third of that. **6. Is that overload the product's, or the cost of these machines' user-space network?**
+100 two-core machines answer it, with each replica pinned to one core. The same machines serve for question 3.
