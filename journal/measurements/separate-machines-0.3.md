@@ -15,3 +15,5 @@ The commit stream, change history, weights and relays have never run on separate
 
 A sixth question came from the run for question 2, in which the median core was 80% busy and the JVM had less than a third of that. **6. Is that overload the product's, or the cost of these machines' user-space network?**
 100 two-core machines answer it, with each replica pinned to one core. The same machines serve for question 3.
+
+That run showed that the network caused it. Questions 4 and 5 therefore use two-core machines too, with each replica pinned to one core.
