@@ -45,7 +45,7 @@ first_replica_machine=$((generator_count + store_count))
 first_shared_machine=$((first_replica_machine + replica_count + spare_count))
 first_zonal_machine=$((first_shared_machine + shared_machine_count))
 machine_count=$((first_zonal_machine + zonal_machine_count))
-mapfile -t shared_slots < <(seq 0 $((4 / cores_per_replica - 1)))
+mapfile -t shared_slots < <(seq 0 $((${SHARED_REPLICAS:-4 / cores_per_replica} - 1)))
 replica_index=$((MACHINE_INDEX - first_replica_machine))
 if ((MACHINE_INDEX < generator_count)); then
   role=generator
