@@ -225,7 +225,11 @@ run_scenario() {
   fi
   [ "$role" != zonal-store ] || start_zonal_store
   wait_for_machines stores-started
-  [ "$role" != replica ] || start_initial_replicas
+  if [ "$role" = replica ]; then
+    # Hundreds of simultaneous starts overload the first emulator, which has the peer keys.
+    sleep $((replica_index * ${START_SPREAD_SECONDS:-0} / (machine_count - first_replica_machine)))
+    start_initial_replicas
+  fi
   wait_for_machines replicas-started
   [ "$role" != generator ] || start_load
   wait_for_machines keys-held
