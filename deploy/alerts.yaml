@@ -70,6 +70,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The change history is {{ $value | humanizeDuration }} behind."}
+      - alert: OrgledgerStandbyLag
+        expr: max by (job) (orgledger_standby_lag_millis) > 30000
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The standby is behind, so webhooks and erasures wait. Restart `orgledger replicate`."}
       - alert: OrgledgerRejectedEvents
         expr: sum by (job) (increase(orgledger_events_total{status="rejected"}[10m])) > 0
         labels: {severity: warning}
