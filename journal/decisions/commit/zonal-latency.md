@@ -75,9 +75,9 @@ I took that for page misses, but there was one page GET for each move. What rema
 - A change of the stream writer sends all its holders through a regional put and a read, which delays about 250 writes. It happened once in that run, and five times in the other. A root that names both attachments would avoid it, but changes rules 13 to 16, and was not built.
 
 **The loss of a zone on 100 separate machines: 7.6 s,** with the earlier timing. The 34 seals took 1.9 to 5.0 s. Every sealer reads all segments of its log's stream since the last root, and the zonal reads totalled 670 MB; the two remaining emulators were 95% busy.
-One scan for all logs of a stream would divide that by 17, and was not built. The median write then stayed near 95 ms for 25 s, with the busiest machines at 70 to 90%. Two causes are likely, and neither is confirmed:
+One scan for all logs of a stream would divide that by the size of a group, and was not built. The median write then stayed near 95 ms for 25 s, with the busiest machines at 70 to 90%. Two causes are likely, and neither is confirmed:
 
-- The interval follows the process's CPU load, which omits the kernel's work on packets. That was most of those machines' load.
+- The interval follows the process's CPU load, which omits the kernel's work on packets. In a run with one-core machines, that was over half of their load.
 - `SegmentPacer` takes only a latency above 100 ms for a queue, in either tier. With 25 ms, a simulated saturated writer had a p99 of 119 ms against 207, but one with spare CPU gained nothing, and its slowest write after the loss of a zone rose from 4.6 to 6.5 s. That is one seed, so the threshold is unchanged.
 
 Simulated at 399 replicas with 500 keys each and `--cpu-scale 0.1`, the slowest write takes 3.7 s. That fleet costs $0.137 per million writes at 150,000 writes/s, plus $0.011 for the history and $0.028 for checkpoints.
