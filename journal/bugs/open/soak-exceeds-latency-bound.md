@@ -1,7 +1,7 @@
 # The soak has little margin to its latency bound
 
 CI checks that the p99 of the soak's small writes is at most 300 ms, so 45 of 4,500 may be slower. At fe5156d6 five runs on an idle machine with 32 cores gave 199 to 311 ms.
-Four causes are [fixed](../../decisions/http/soak-latency.md). That build has not been measured on idle cores. These remain:
+Four causes are [fixed](../../decisions/http/soak-latency.md). At 8f1a0ff6, three runs side by side on ten idle cores each then gave 192, 244 and 197 ms. On four cores of a busy machine it is 290 to 680 ms. These remain:
 
 | Cause | Writes over 190 ms | Slowest, ms |
 | --- | --- | --- |
