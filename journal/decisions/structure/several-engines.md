@@ -55,6 +55,16 @@ A 32-core machine ran up to three cases at once, on separate cores but with eigh
 The driver's timeout ended `three-by-two-batch` before its report. In batches the large replica used 5.1 of its cores, where one engine had used at most 1.9.
 The gain for single events includes that of three HTTP threads in place of one, which alone had given 1.5 to 1.9 times the rate in an earlier experiment.
 
+A second set, at 3a365930, ran on an overloaded host and without verifying totals: its cores waited 864 s in 236 s. `one-by-six-batch` had 150,000 writes/s and `three-by-two-batch` 178,000 beside it, a ratio of **0.84**.
+
+| Three replicas on the same 8 cores | Roofline, µs | 04821e5a, first set | Four engines each, the default, second set | One engine each, second set |
+| --- | --- | --- | --- | --- |
+| `single` | 25 | 116,000/s; 57.8 µs | 70,000/s; 91 µs | |
+| `batch` | 2.7 | 444,000/s; 12.3 µs | 128,000/s; 41.5 µs | 241,000/s; 23.8 µs |
+| `client` | 2.2 | 464,000/s; 7.8 µs | 226,000/s; 20.5 µs | |
+
+The sets are not comparable, but **all three targets are missed**, and the default probably harms replicas that share their cores. Those need `--engines 1`. Pekko with group commit had 56,900 writes/s in the first set.
+
 Three replicas with four cores each, 15,000 keys and 7,500 HTTP writes/s, side by side. The kill came 17 s after the start of the load, and the deploy had three restarts.
 
 | p99, ms | One engine | Two engines |
