@@ -205,12 +205,15 @@ final class LogSealer {
     }
     fence.awaitResult(
         new SlotScan.Callback(
-            batches -> putMemberIfUnopened(logId, fence.root, () -> putSeal(logId, fence, batches, reason, callback)),
+            batches ->
+                putMemberIfUnopened(
+                    logId, fence.root, () -> putSeal(logId, fence, batches, reason, callback)),
             damage -> callback.accept(reportUnreadable(logId, damage))));
   }
 
   /**
-   * A process can die before it stores the member objects of its secondary logs. Without one, no listing would lead a recoverer to the sealed root.
+   * A process can die before it stores the member objects of its secondary logs. Without one, no
+   * listing would lead a recoverer to the sealed root.
    */
   private void putMemberIfUnopened(long logId, StoredRoot root, Runnable onDone) {
     Member known = table.findMember(table.resolveLogId(logId));

@@ -19,7 +19,6 @@ import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
-import io.orgledger.internal.store.Release;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.Swapped;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ final class MemberDirectory {
   private final MemberTable table;
   private final MembershipSettings settings;
   private final LogSealer sealer;
-private final MemberObjectWriter objects;
+  private final MemberObjectWriter objects;
   private final Consumer<String> onFatalError;
   private final Throttle listThrottle;
   private final Set<Long> lookupLogIds = new HashSet<>();
@@ -64,7 +63,7 @@ private final MemberObjectWriter objects;
     this.table = table;
     this.settings = settings;
     this.sealer = sealer;
-objects = new MemberObjectWriter(storeClient, settings);
+    objects = new MemberObjectWriter(storeClient, settings);
     this.onFatalError = onFatalError;
     listThrottle = new Throttle(scheduler, MIN_LIST_INTERVAL_NANOS, this::listForCallbacks);
   }

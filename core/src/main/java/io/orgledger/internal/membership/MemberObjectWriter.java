@@ -7,6 +7,7 @@ import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.Release;
 import io.orgledger.internal.store.StoreClient;
+
 /** Stores member objects, each of which precedes the root of its log. */
 final class MemberObjectWriter {
   private final StoreClient storeClient;

@@ -135,14 +135,24 @@ class SeveralEnginesScenarioTest {
   void retiresUnopenedSecondaryLogAfterItsSealerHasCrashed() {
     scenario.cluster.setEngineCountSampler(() -> 2);
     SimulatedReplica unopened = scenario.cluster.startReplica("a", "a");
-    scenario.runAtRequest(request -> request.name().startsWith(ObjectNames.MEMBER_PREFIX), 0, unopened.getProcess()::crash);
+    scenario.runAtRequest(
+        request -> request.name().startsWith(ObjectNames.MEMBER_PREFIX),
+        0,
+        unopened.getProcess()::crash);
     scenario.waitUntil(() -> !unopened.getProcess().isAlive());
     scenario.world.runFor(Duration.ofSeconds(1));
     SimulatedReplica sealer = scenario.cluster.startReplica("b", "b");
-    scenario.waitUntil(() -> scenario.audit.getRoots().stream().filter(root -> root.getState() != LogState.LOG_STATE_OPEN).count() == 2);
+    scenario.waitUntil(
+        () ->
+            scenario.audit.getRoots().stream()
+                    .filter(root -> root.getState() != LogState.LOG_STATE_OPEN)
+                    .count()
+                == 2);
     sealer.getProcess().crash();
 
-    assertThat(scenario.store.getObjects().keySet()).filteredOn(name -> name.startsWith(ObjectNames.MEMBER_PREFIX)).hasSize(4);
+    assertThat(scenario.store.getObjects().keySet())
+        .filteredOn(name -> name.startsWith(ObjectNames.MEMBER_PREFIX))
+        .hasSize(4);
     startReplica("c", 1);
     waitForGarbageCollection();
   }
