@@ -80,3 +80,20 @@ Seeds from 92000000 acknowledged 3.3 million writes. None lost a write or applie
 
 The fixed seed 93 showed that the garbage check was wrong: on tiny pages, merges put new segments for over 2 minutes, and it reported one that was 0.5 s old.
 Its first replacement gave such segments no age limit until the replica was idle, which a review found weaker. Each segment now has 2 minutes from its first listing.
+
+## 8f1a0ff6 against 0.2.0
+
+The same method, alternately, with change history on. The order was 0.2.0 first. No write failed, and all totals were exact.
+
+| Figure, in ms | 0.2.0 | 8f1a0ff6 |
+| --- | --- | --- |
+| `handoff` p99 | 168; 165; 179 | 100; 96; 98 |
+| `bracketed_handoff` p99 | 188; 181; 196 | 105; 102; 104 |
+| Kill, first second, p99 | 664; 901; 848 | 264; 305; 297 |
+| Fallbacks in the deploy | | 19; 3; 0 |
+| Dollars per million writes before the deploy, without checkpoints | 0.153; 0.153; 0.155 | 0.072; 0.071; 0.073 |
+| Replica CPU per write, µs | 886; 877; 952 | 1,044; 1,079; 1,114 |
+| Heap after a collection, MB | 328 to 334 | 464 to 476 |
+| Slowest start, s | 2.4 to 2.7 | 3.6 to 4.1 |
+
+The heap figure is an upper bound of the live heap, but is now near the limit of 512 MB. It was not analyzed.
