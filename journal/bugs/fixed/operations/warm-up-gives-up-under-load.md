@@ -13,3 +13,6 @@ and 21 warm-ups missed the one deadline of 10 s that the spill and the segments 
 The test's other assertion allows 60 classes in the second after the kill. Beside four to eight busy loops, 18 replicas loaded 0 to 12.
 
 **Wrong guess.** That a few busy loops would reproduce it. They only double the warm-up's time.
+
+**A second cause** failed the same test again, with only the class of ranged reads missing. The warm-up killed its holder once the gauge `log_runs` was positive, but that gauge counts a run before the stored root lists it.
+In 2 of 120 warm-ups, ten at a time on a busy machine, the first failover read no run. The warm-up now checks the outcome: its store counts the GETs of runs, and the failover is repeated without one. Both second failovers read a run.

@@ -3,6 +3,7 @@ package io.orgledger.cli.warmup;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.server.http.EventLoops;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -13,6 +14,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
@@ -25,20 +27,22 @@ final class LoopbackStore {
   private static final String OBJECT_PATH_PREFIX = "/" + BUCKET + "/";
 
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
+  private final AtomicInteger runReadCount = new AtomicInteger();
   private long putCount;
 
   private record StoredObject(Buffer body, String etag) {}
 
-  private LoopbackStore() {}
+  /** Returns the number of GETs that found a run of a log. */
+  int getRunReadCount() {
+    return runReadCount.get();
+  }
 
-  /** Starts a store that ends with {@code vertx}. */
-  static StoreLocation start(Vertx vertx) {
-    LoopbackStore store = new LoopbackStore();
+  /** Starts a server that ends with {@code vertx}. */
+  StoreLocation start(Vertx vertx) {
     HttpServer server =
         vertx
             .createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
-            .requestHandler(
-                request -> request.bodyHandler(body -> store.handleRequest(request, body)));
+            .requestHandler(request -> request.bodyHandler(body -> handleRequest(request, body)));
     EventLoops.waitFor(server.listen(0, WarmUp.HOST));
     return StoreLocation.newBuilder()
         .addUrl("s3://" + BUCKET)
@@ -83,6 +87,9 @@ final class LoopbackStore {
     if (object == null) {
       request.response().setStatusCode(404).end("<Error><Code>NoSuchKey</Code></Error>");
       return;
+    }
+    if (ObjectNames.parseRunId(request.path().substring(OBJECT_PATH_PREFIX.length())).isPresent()) {
+      runReadCount.incrementAndGet();
     }
     Buffer body = object.body();
     String range = request.getHeader("Range");

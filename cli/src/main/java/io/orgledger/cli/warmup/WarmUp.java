@@ -46,6 +46,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int MIN_SEGMENT_COUNT = 8;
 
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final LoopbackStore loopbackStore = new LoopbackStore();
   private int replicaCount;
 
   /** The replicas after the handoff. The load enters at the drained one. */
@@ -125,7 +126,7 @@ public final class WarmUp implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeLimit.toNanos();
     Vertx vertx = EventLoops.newVertx(1);
     closeActions.push(() -> EventLoops.waitFor(vertx.close()));
-    StoreLocation store = LoopbackStore.start(vertx);
+    StoreLocation store = loopbackStore.start(vertx);
     Replica successor = startReplica(store);
     Replica holder = startReplica(store);
     var load = new LoopbackLoad(vertx, startServer(holder), size);
@@ -142,12 +143,14 @@ public final class WarmUp implements AutoCloseable {
    */
   Replica exerciseFailover(Fleet fleet, Size size) {
     Replica holder = fleet.holder();
-    // A stall just before the kill detaches the log, and placement may leave the holder no key.
+    // A stall just before the kill detaches the log, the stored root may not list the run yet, and
+    // placement may leave the holder no key.
     for (int count = 0; count < MAX_FAILOVER_COUNT; count++) {
       Replica successor = replaceHolder(fleet, holder, size);
       boolean hasFencedStream =
           getMetric(successor, FENCE_COUNTER) + getMetric(fleet.drained(), FENCE_COUNTER) > 0;
       if (hasFencedStream
+          && loopbackStore.getRunReadCount() > 0
           && successor.getRecentHandoffs().join().stream()
               .anyMatch(handoff -> handoff.cause().equals("sealed"))) {
         LogImageWarmUp.indexLogs();
@@ -156,7 +159,9 @@ public final class WarmUp implements AutoCloseable {
       holder = successor;
     }
     throw new IllegalStateException(
-        "none of " + MAX_FAILOVER_COUNT + " failovers fenced a stream and took over a key");
+        "none of "
+            + MAX_FAILOVER_COUNT
+            + " failovers fenced a stream, read a run and took over a key");
   }
 
   /** Starts a successor, kills {@code holder}, and returns once the successor holds all keys. */
