@@ -53,6 +53,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A full survivor trimmed unchanged logs repeatedly](fixed/commit/repeated-trims-of-unchanged-log.md)
 - [Each new recoverer restarted the wait before a trim](fixed/commit/restart-postpones-trim.md)
 - [A second sealed log delayed an erasure beyond 2 minutes](fixed/commit/second-sealed-log-delays-erasure.md)
+- [A member object was deleted before its log's runs](fixed/commit/member-deleted-before-runs.md)
 - [With the commit stream, a failover stopped while LISTs failed](fixed/commit/stream-failover-needs-list.md)
 - [With the commit stream, a slow store link fails writes](fixed/commit/stream-saturates-link.md)
 - [Restarts of a stuck key's successor postponed the trim of its log](fixed/commit/successor-restarts-postpone-trim.md)

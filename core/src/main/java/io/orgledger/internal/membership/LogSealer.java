@@ -304,11 +304,9 @@ final class LogSealer {
     if (root.getState() == LogState.LOG_STATE_OPEN) {
       return new Open(root, object.etag());
     }
-    boolean retired = root.getState() == LogState.LOG_STATE_RETIRED;
-    // A known log stays SEALED until its recoverer has also deleted the runs.
-    boolean isForgotten = retired && table.findMember(logId) == null;
-    table.advanceState(logId, isForgotten ? Member.State.RETIRED : Member.State.SEALED);
-    return new Ended(retired);
+    // Safety rule 62: a retired root does not show that its recoverer has deleted the runs.
+    table.advanceState(logId, Member.State.SEALED);
+    return new Ended(root.getState() == LogState.LOG_STATE_RETIRED);
   }
 
   private Unreadable reportUnreadable(long logId, String damage) {

@@ -298,6 +298,23 @@ public final class StoreAudit {
           clientAddress,
           name);
     }
+    ObjectNames.parseMemberLogId(name).ifPresent(id -> auditMemberDeletion(clientAddress, id));
+  }
+
+  /** Recoverers and erasures find a log only through its member object. */
+  private void auditMemberDeletion(String clientAddress, long logId) {
+    List<String> runNames =
+        objects.keySet().stream()
+            .filter(name -> name.startsWith(ObjectNames.getRunPrefix(logId)))
+            .filter(name -> !hasLandedLate(name))
+            .toList();
+    check(
+        getRoot(logId).getState() == LogState.LOG_STATE_RETIRED && runNames.isEmpty(),
+        "rule 62: %s deleted the member object of log %016x, which is %s and has the runs %s",
+        clientAddress,
+        logId,
+        getRoot(logId).getState(),
+        runNames);
   }
 
   private static long parseLogId(String name) {

@@ -9,7 +9,9 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.stream.StreamSettings;
+import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -155,6 +157,37 @@ class SeveralEnginesScenarioTest {
         .hasSize(4);
     startReplica("c", 1);
     waitForGarbageCollection();
+  }
+
+  @Test
+  void deletesRunsOfRetiredSecondaryLogWhoseRootIsReadBeforeThatOfPrimary() {
+    SimulatedReplica crashed = startReplica("a", 2);
+    long primaryId = crashed.getLogId();
+    long secondaryId = crashed.getLogIds().get(1);
+    while (scenario.audit.getRoot(secondaryId).getRunsCount() == 0) {
+      saveToAllKeys(crashed);
+    }
+    crashed.getProcess().crash();
+    scenario.store.addRule(
+        request -> request.clientAddress().equals("b") && request.method() == Method.DELETE,
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    SimulatedReplica recoverer = startReplica("b", 1);
+    scenario.waitUntil(
+        () -> scenario.audit.getRoot(secondaryId).getState() == LogState.LOG_STATE_RETIRED);
+    recoverer.getProcess().crash();
+
+    // The join of the next generation reads both roots, while its table has only the primary log.
+    HeldRequest primaryRead =
+        scenario.store.holdNext(request -> request.isGet(ObjectNames.getRootName(primaryId)));
+    scenario.cluster.startReplica("a", "a");
+    scenario.waitUntil(primaryRead::isCaptured);
+    scenario.world.runFor(Duration.ofMillis(100));
+    primaryRead.release();
+
+    waitForGarbageCollection();
+    assertThat(scenario.store.getObjects().keySet())
+        .noneMatch(name -> name.startsWith(ObjectNames.getRunPrefix(secondaryId)));
   }
 
   @ParameterizedTest
