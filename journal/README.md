@@ -62,6 +62,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
+| [embedded-operations](decisions/library/embedded-operations.md) | Operator tools without the ledger; a replica without the application does not start | Current |
 | [java-client](decisions/library/java-client.md) | Routing, retries and outcomes of the Java client | Current |
 | [library-execution](decisions/library/library-execution.md) | Transactions, and the hop to the protocol thread | Current |
 | [outbox-identity](decisions/library/outbox-identity.md) | Each outbox has a version and its own ids | Current |

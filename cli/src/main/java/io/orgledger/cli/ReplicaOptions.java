@@ -157,6 +157,13 @@ final class ReplicaOptions {
           "This replica's share of the keys relative to its peers, from 0.001 to 1000. Default: 1.")
   @Nullable Double weight;
 
+  // Off by default, because the replica takes keys and refuses the application's commands. Turn it
+  // on to go back from an embedding service (journal/decisions/library/embedded-operations.md).
+  @Option(
+      names = "--allow-missing-commands",
+      description = "Join a cluster that has used an application's own commands, and retire those.")
+  boolean missingCommandsAllowed;
+
   @Option(
       names = "--fixed-weight",
       description =
@@ -229,6 +236,7 @@ final class ReplicaOptions {
             .setZone(zone)
             .setEngineCount(engineCount)
             .setWeightFixed(weightFixed)
+            .setMissingCommandsAllowed(missingCommandsAllowed)
             .setFeatureLevelHeld(featureLevelHeld)
             .setMaxViewDelay(Duration.ofMillis(maxViewDelayMillis));
     if (featureLevelRiseDelaySeconds != null) {

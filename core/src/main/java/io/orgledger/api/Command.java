@@ -34,6 +34,7 @@ public final class Command<I, R> extends Operation<I, R> {
   private final boolean adminOnly;
   private final List<String> aliases;
   private final boolean catchUpLimited;
+  private final @Nullable Namespace namespace;
 
   private Command(
       String name,
@@ -44,13 +45,15 @@ public final class Command<I, R> extends Operation<I, R> {
       @Nullable ToLongFunction<I> requestHasher,
       boolean adminOnly,
       List<String> aliases,
-      boolean catchUpLimited) {
+      boolean catchUpLimited,
+      @Nullable Namespace namespace) {
     super(name, version, inputCodec, resultCodec);
     this.function = function;
     this.requestHasher = requestHasher;
     this.adminOnly = adminOnly;
     this.aliases = aliases;
     this.catchUpLimited = catchUpLimited;
+    this.namespace = namespace;
   }
 
   /**
@@ -65,7 +68,7 @@ public final class Command<I, R> extends Operation<I, R> {
       Codec<R> resultCodec,
       BiFunction<Transaction, I, R> function) {
     return new Command<>(
-        name, version, inputCodec, resultCodec, function, null, false, List.of(), false);
+        name, version, inputCodec, resultCodec, function, null, false, List.of(), false, null);
   }
 
   /**
@@ -134,7 +137,33 @@ public final class Command<I, R> extends Operation<I, R> {
         hasher,
         newAdminOnly,
         newAliases,
-        newCatchUpLimited);
+        newCatchUpLimited,
+        namespace);
+  }
+
+  /**
+   * Returns a copy that {@linkplain StateView#callInNamespace runs in} {@code newNamespace}, as a
+   * library's commands do. A replica without any command of a namespace that its cluster uses does
+   * not start.
+   */
+  public Command<I, R> inNamespace(Namespace newNamespace) {
+    return new Command<>(
+        getName(),
+        getVersion(),
+        getInputCodec(),
+        getResultCodec(),
+        (transaction, input) ->
+            transaction.callInNamespace(newNamespace, () -> function.apply(transaction, input)),
+        requestHasher,
+        adminOnly,
+        aliases,
+        catchUpLimited,
+        newNamespace);
+  }
+
+  /** Returns the argument of {@link #inNamespace}, or null for a command of the application. */
+  public @Nullable Namespace getNamespace() {
+    return namespace;
   }
 
   /** Returns whether remote clients need the admin token. */

@@ -26,14 +26,16 @@ public final class Pauses {
             return none;
           });
 
-  private static final int PAGE_SIZE = 500;
-  private static final Query<Empty, Boolean> IS_PAUSED =
+  /** Returns whether a key is paused. Every replica has registered it. */
+  public static final Query<Empty, Boolean> IS_PAUSED =
       Query.of(
           "orgledger:paused",
           1,
           Codec.EMPTY,
           Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0),
           (view, none) -> view.isPaused());
+
+  private static final int PAGE_SIZE = 500;
 
   private Pauses() {}
 

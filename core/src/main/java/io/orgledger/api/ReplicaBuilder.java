@@ -8,6 +8,7 @@ import io.orgledger.internal.embedded.ReplicaSettings;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.execution.Format1Claim;
+import io.orgledger.internal.execution.PendingWork;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.key.OwnershipSettings;
@@ -45,6 +46,8 @@ public final class ReplicaBuilder {
       Application.newBuilder()
           .addCommand(Pauses.RESUME)
           .addCommand(Format1Claim.COMMAND)
+          .addQuery(Pauses.IS_PAUSED)
+          .addQuery(PendingWork.QUERY)
           .addQuery(ScheduleStatus.QUERY)
           .addQuery(ScheduleStatus.ERASED_RESULTS_QUERY);
   private final List<OwnershipListener> ownershipListeners = new ArrayList<>();
@@ -63,6 +66,7 @@ public final class ReplicaBuilder {
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
   private int engineCount = 1;
   private boolean weightFixed;
+  private boolean missingCommandsAllowed;
   private double weight = Advertisement.DEFAULT_WEIGHT;
   private Duration stallTolerance =
       Duration.ofNanos(MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS);
@@ -436,6 +440,17 @@ public final class ReplicaBuilder {
   }
 
   /**
+   * Lets this replica start although it has no command of the application, or of a library such as
+   * the ledger, that earlier replicas have registered. The cluster then no longer requires those.
+   * Off by default, because the replica takes keys and refuses those commands; turn it on for the
+   * deploy or rollback that removes them (journal/decisions/library/embedded-operations.md).
+   */
+  public ReplicaBuilder setMissingCommandsAllowed(boolean allowed) {
+    missingCommandsAllowed = allowed;
+    return this;
+  }
+
+  /**
    * Delays membership news by a random time up to {@code maxViewDelay}, to test an application or a
    * deploy under differing views. Default: zero.
    */
@@ -464,6 +479,7 @@ public final class ReplicaBuilder {
             singleHost,
             tls,
             settings.application(),
+            missingCommandsAllowed,
             NetworkedEnvironment.createClientAccess(settings.application(), apiToken, adminToken)));
   }
 

@@ -50,7 +50,11 @@ public final class LedgerServer implements AutoCloseable {
   private volatile boolean warmingUp;
 
   private LedgerServer(
-      Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
+      Replica replica,
+      ServerSettings settings,
+      Endpoints.Kind kind,
+      MemoryBudget budget,
+      BooleanSupplier isOverloaded) {
     this.settings = settings;
     var accessControl =
         new AccessControl(
@@ -63,7 +67,13 @@ public final class LedgerServer implements AutoCloseable {
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             Endpoints.newRouter(
-                replica, memory, isOverloaded, () -> warmingUp, settings.threadCount(), drainEnd),
+                kind,
+                replica,
+                memory,
+                isOverloaded,
+                () -> warmingUp,
+                settings.threadCount(),
+                drainEnd),
             accessControl,
             memory,
             workers,
@@ -92,13 +102,26 @@ public final class LedgerServer implements AutoCloseable {
    * @throws IllegalStateException if the address cannot be bound or the TLS files cannot be used
    */
   public static LedgerServer start(Replica replica, ServerSettings settings) {
+    return start(replica, settings, Endpoints.Kind.LEDGER);
+  }
+
+  static LedgerServer start(Replica replica, ServerSettings settings, Endpoints.Kind kind) {
     ReplicaCapacity capacity = replica.unwrap(ReplicaCapacity.class);
-    return start(replica, settings, capacity.getMemoryBudget(), capacity::isOverloaded);
+    return start(replica, settings, kind, capacity.getMemoryBudget(), capacity::isOverloaded);
   }
 
   static LedgerServer start(
       Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
-    LedgerServer server = new LedgerServer(replica, settings, budget, isOverloaded);
+    return start(replica, settings, Endpoints.Kind.LEDGER, budget, isOverloaded);
+  }
+
+  private static LedgerServer start(
+      Replica replica,
+      ServerSettings settings,
+      Endpoints.Kind kind,
+      MemoryBudget budget,
+      BooleanSupplier isOverloaded) {
+    LedgerServer server = new LedgerServer(replica, settings, kind, budget, isOverloaded);
     try {
       server.port = server.listener.bindAddress(settings.address(), server.createTlsContext());
     } catch (Exception e) {

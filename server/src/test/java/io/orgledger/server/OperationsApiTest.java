@@ -51,6 +51,7 @@ class OperationsApiTest {
   void documentsExactlyTheRoutesThatExist() {
     var routes =
         Endpoints.newRouter(
+            Endpoints.Kind.LEDGER,
             FLEET.getCluster().getReplica(0),
             new HttpMemory(new MemoryBudget(1)),
             () -> false,

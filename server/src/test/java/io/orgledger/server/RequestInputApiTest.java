@@ -87,6 +87,7 @@ class RequestInputApiTest {
     JsonNode document = api.getJson("/openapi.json");
     Map<String, Route> routes =
         Endpoints.newRouter(
+                Endpoints.Kind.LEDGER,
                 FLEET.getCluster().getReplica(0),
                 new HttpMemory(new MemoryBudget(1)),
                 () -> false,

@@ -2,6 +2,7 @@ package io.orgledger.internal.embedded;
 
 import io.orgledger.api.Application;
 import io.orgledger.api.Command;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.Pauses;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.execution.Format1Claim;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps another application out of a cluster, where it would own keys whose requests it cannot run.
  * The cluster records the command names of every replica that has started. Two releases of one
- * application share a name or an alias.
+ * application share a name or an alias, and have commands in the same namespaces.
  */
 final class ApplicationCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ApplicationCheck.class);
@@ -28,9 +29,10 @@ final class ApplicationCheck {
 
   /**
    * Records the commands of {@code application} and whether it has internal outboxes, or throws if
-   * it has none of the recorded commands.
+   * it has none of the recorded commands, or none of a recorded namespace.
    */
-  static void registerCommands(Bucket bucket, Application application) {
+  static void registerCommands(
+      Bucket bucket, Application application, boolean missingCommandsAllowed) {
     Set<String> names = new TreeSet<>();
     for (Command<?, ?> command : application.getCommands()) {
       names.add(command.getName());
@@ -40,6 +42,13 @@ final class ApplicationCheck {
     names.remove(Format1Claim.COMMAND.getName());
     names.remove(Pauses.RESUME.getName());
     names.removeAll(Pauses.RESUME.getAliases());
+    Set<String> namespaces = new TreeSet<>();
+    for (Command<?, ?> command : application.getCommands()) {
+      if (names.contains(command.getName())) {
+        Namespace namespace = command.getNamespace();
+        namespaces.add(namespace == null ? "" : namespace.name());
+      }
+    }
     bucket.updateRecord(
         record -> {
           Set<String> recorded = new TreeSet<>(record.getCommandNamesList());
@@ -51,6 +60,22 @@ final class ApplicationCheck {
                     .formatted(bucket.getClusterId(), listFirst(recorded), listFirst(names));
             throw new UncheckedIOException(message, new IOException(message));
           }
+          for (String namespace : record.getCommandNamespacesList()) {
+            if (!missingCommandsAllowed && !namespaces.contains(namespace)) {
+              recorded.removeAll(names);
+              String message =
+                  ("cluster %s uses the commands of %s, such as %s, and this replica has none of"
+                          + " them, so it would refuse their requests on its keys: register them,"
+                          + " or remove them from the cluster with --allow-missing-commands or"
+                          + " setMissingCommandsAllowed")
+                      .formatted(
+                          bucket.getClusterId(),
+                          namespace.isEmpty() ? "an application" : "the library " + namespace,
+                          listFirst(recorded));
+              throw new UncheckedIOException(message, new IOException(message));
+            }
+          }
+          record.clearCommandNamespaces().addAllCommandNamespaces(namespaces);
           recorded.addAll(names);
           record.clearCommandNames().addAllCommandNames(recorded);
           if (application.getOutboxes().stream()

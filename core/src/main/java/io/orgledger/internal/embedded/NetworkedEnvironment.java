@@ -37,6 +37,7 @@ public final class NetworkedEnvironment implements Environment {
   private final SocketAddress advertised;
   private final @Nullable TlsSettings tls;
   private final Application application;
+  private final boolean missingCommandsAllowed;
   private final ClientAccess clientAccess;
 
   /** Validates the addresses; an advertised port of 0 stands for the port that gets bound. */
@@ -47,11 +48,13 @@ public final class NetworkedEnvironment implements Environment {
       boolean singleHost,
       @Nullable TlsSettings tls,
       Application application,
+      boolean missingCommandsAllowed,
       ClientAccess clientAccess) {
     this.location = location;
     this.listenAddress = listenAddress;
     this.tls = tls;
     this.application = application;
+    this.missingCommandsAllowed = missingCommandsAllowed;
     this.clientAccess = clientAccess;
     SocketAddress listening = Transport.parseAddress("listen address", listenAddress);
     advertised =
@@ -109,7 +112,7 @@ public final class NetworkedEnvironment implements Environment {
     Bucket bucket = Bucket.open(loop, location, metrics);
     var promotions = new PromotionWatch(loop, location);
     promotions.checkStandbys(bucket);
-    ApplicationCheck.registerCommands(bucket, application);
+    ApplicationCheck.registerCommands(bucket, application, missingCommandsAllowed);
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
     PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord());
     TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics, memory);

@@ -62,6 +62,8 @@ final class SettingsCopier {
     return standby.toBuilder()
         .clearCommandNames()
         .addAllCommandNames(commandNames)
+        .clearCommandNamespaces()
+        .addAllCommandNamespaces(primary.getCommandNamespacesList())
         .setHasInternalOutboxes(
             standby.getHasInternalOutboxes() || primary.getHasInternalOutboxes())
         .setFirstRound(Math.max(standby.getFirstRound(), primary.getFirstRound()))

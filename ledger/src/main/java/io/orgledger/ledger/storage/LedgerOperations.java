@@ -24,7 +24,7 @@ public final class LedgerOperations {
       Codec<I> inputCodec,
       Codec<R> resultCodec,
       BiFunction<Transaction, I, R> function) {
-    return Command.of(name, version, inputCodec, resultCodec, wrapFunction(function));
+    return Command.of(name, version, inputCodec, resultCodec, function).inNamespace(NAMESPACE);
   }
 
   public static <I, R> Query<I, R> newQuery(
@@ -33,17 +33,17 @@ public final class LedgerOperations {
       Codec<I> inputCodec,
       Codec<R> resultCodec,
       BiFunction<StateView, I, R> function) {
-    return Query.of(name, version, inputCodec, resultCodec, wrapFunction(function));
+    return Query.of(
+        name,
+        version,
+        inputCodec,
+        resultCodec,
+        (view, input) -> view.callInNamespace(NAMESPACE, () -> function.apply(view, input)));
   }
 
   public static <M, A> Outbox.Completion<M, A> newCompletion(Outbox.Completion<M, A> completion) {
     return (transaction, id, message, answer) ->
         transaction.runInNamespace(
             NAMESPACE, () -> completion.complete(transaction, id, message, answer));
-  }
-
-  private static <V extends StateView, I, R> BiFunction<V, I, R> wrapFunction(
-      BiFunction<V, I, R> function) {
-    return (view, input) -> view.callInNamespace(NAMESPACE, () -> function.apply(view, input));
   }
 }

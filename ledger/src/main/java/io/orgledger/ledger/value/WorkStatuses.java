@@ -5,6 +5,7 @@ import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.WorkStatus;
 import java.util.EnumSet;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 
 /** The statuses that jobs and deliveries share. */
 public final class WorkStatuses {
@@ -15,13 +16,20 @@ public final class WorkStatuses {
 
   /** Returns the status of work that is due at {@code dueMillis}. */
   public static WorkStatus getPendingStatus(StateView view, long dueMillis, String lastError) {
-    if (view.isPaused()) {
+    return getPendingStatus(
+        view.isPaused(), () -> view.getTime().toEpochMilli(), dueMillis, lastError);
+  }
+
+  /** The same, from the key's pause and its clock, which is read only if it matters. */
+  public static WorkStatus getPendingStatus(
+      boolean paused, LongSupplier clockMillis, long dueMillis, String lastError) {
+    if (paused) {
       return WorkStatus.WORK_STATUS_PAUSED;
     }
     if (!lastError.isEmpty()) {
       return WorkStatus.WORK_STATUS_FAILED;
     }
-    return view.getTime().toEpochMilli() - dueMillis > OVERDUE_MILLIS
+    return clockMillis.getAsLong() - dueMillis > OVERDUE_MILLIS
         ? WorkStatus.WORK_STATUS_OVERDUE
         : WorkStatus.WORK_STATUS_SCHEDULED;
   }

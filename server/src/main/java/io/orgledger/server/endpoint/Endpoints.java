@@ -1,6 +1,8 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.api.Pauses;
 import io.orgledger.api.Replica;
+import io.orgledger.ledger.Organizations;
 import io.orgledger.server.http.Access;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
@@ -10,9 +12,16 @@ import java.util.function.BooleanSupplier;
 
 /** Assembles all routes. */
 public final class Endpoints {
+  /** The routes that a server has besides its status, probes and metrics. */
+  public enum Kind {
+    LEDGER,
+    ADMIN
+  }
+
   private Endpoints() {}
 
   public static HttpRouter newRouter(
+      Kind kind,
       Replica replica,
       HttpMemory memory,
       BooleanSupplier isOverloaded,
@@ -22,13 +31,23 @@ public final class Endpoints {
     HttpRouter router = new HttpRouter();
     OwnerCalls owner = new OwnerCalls(replica);
     var events = new EventMetrics(eventLoopCount);
-    UsageEndpoints.addRoutes(router, replica, owner, events, isOverloaded);
-    new InvoiceEndpoints(owner).addRoutes(router);
-    new JobEndpoints(owner).addRoutes(router);
-    new EntryEndpoints(owner).addRoutes(router);
-    new HistoryEndpoints(replica).addRoutes(router);
-    new OrganizationEndpoints(owner).addRoutes(router);
-    new FleetEndpoints(replica, memory.getBudget(), drainEnd).addRoutes(router);
+    var fleet = new FleetEndpoints(replica, memory.getBudget(), drainEnd);
+    if (kind == Kind.ADMIN) {
+      fleet.addRoutes(router, Pauses.IS_PAUSED);
+      ApplicationWorkEndpoints.addRoutes(router, owner, fleet);
+    } else {
+      UsageEndpoints.addRoutes(router, replica, owner, events, isOverloaded);
+      new InvoiceEndpoints(owner).addRoutes(router);
+      new JobEndpoints(owner).addRoutes(router);
+      new EntryEndpoints(owner).addRoutes(router);
+      new HistoryEndpoints(replica).addRoutes(router);
+      new OrganizationEndpoints(owner).addRoutes(router);
+      // Replicas of 0.2.0 have only the ledger's query.
+      fleet.addRoutes(router, Organizations.IS_PAUSED);
+      fleet.addListing(router, "jobs", JobEndpoints.JOB_LISTING::createQuery);
+      fleet.addListing(router, "deliveries", JobEndpoints.DELIVERY_LISTING::createQuery);
+      OperationsEndpoints.addDescriptionRoute(router);
+    }
     new StatusEndpoints(replica).addRoutes(router);
     OperationsEndpoints.addRoutes(router, replica, isWarmingUp);
     router.addRoute(

@@ -3,6 +3,7 @@ package io.orgledger.server.endpoint;
 import io.orgledger.api.Empty;
 import io.orgledger.api.KeyPartition;
 import io.orgledger.api.MemberInfo;
+import io.orgledger.api.Query;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
@@ -10,11 +11,9 @@ import io.orgledger.internal.base.MemoryBudget.Account;
 import io.orgledger.internal.base.MemoryBudget.Priority;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.json.JsonWriter;
-import io.orgledger.ledger.Organizations;
-import io.orgledger.ledger.proto.Page;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.server.endpoint.FleetScan.OrgItems;
-import io.orgledger.server.endpoint.Paging.Listing;
+import io.orgledger.server.endpoint.Paging.PageQuery;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
@@ -63,17 +62,27 @@ final class FleetEndpoints {
         });
   }
 
-  void addRoutes(HttpRouter router) {
-    router
-        .addRoute("GET", "/v1/orgs", this::listOrgs)
-        .allowParameters("limit", "scan_limit", "cursor", "partition");
-    router
-        .addRoute("GET", "/v1/jobs", exchange -> listItems(exchange, JobEndpoints.JOB_LISTING))
-        .allowParameters("limit", "scan_limit", "cursor", "partition", "status");
+  void addListing(
+      HttpRouter router, String name, Function<PageRequest, PageQuery<?, ?, ?>> queries) {
     router
         .addRoute(
-            "GET", "/v1/deliveries", exchange -> listItems(exchange, JobEndpoints.DELIVERY_LISTING))
+            "GET",
+            "/v1/" + name,
+            exchange ->
+                listItems(
+                    exchange,
+                    queries.apply(
+                        PageRequest.newBuilder()
+                            .setLimit(MAX_ITEMS_PER_ORG)
+                            .addAllStatuses(Paging.getStatuses(exchange))
+                            .build())))
         .allowParameters("limit", "scan_limit", "cursor", "partition", "status");
+  }
+
+  void addRoutes(HttpRouter router, Query<Empty, Boolean> pausedQuery) {
+    router
+        .addRoute("GET", "/v1/orgs", exchange -> listOrgs(exchange, pausedQuery))
+        .allowParameters("limit", "scan_limit", "cursor", "partition");
     router.addRoute("GET", "/v1/lost-heads", this::listLostHeads).allowParameters("partition");
   }
 
@@ -120,10 +129,10 @@ final class FleetEndpoints {
     return reservation;
   }
 
-  private void listOrgs(Exchange exchange) {
+  private void listOrgs(Exchange exchange, Query<Empty, Boolean> pausedQuery) {
     scanOrgs(
         exchange,
-        org -> replica.queryWithoutTakeover(org, Organizations.IS_PAUSED, Empty.INSTANCE),
+        org -> replica.queryWithoutTakeover(org, pausedQuery, Empty.INSTANCE),
         FleetEndpoints::renderOrg,
         (json, orgs) -> putItems(json, "orgs", orgs));
   }
@@ -141,15 +150,10 @@ final class FleetEndpoints {
     return new OrgItems(org, json.toByteArray(), /* isComplete= */ true);
   }
 
-  private <T> void listItems(Exchange exchange, Listing<T> listing) {
-    PageRequest request =
-        PageRequest.newBuilder()
-            .setLimit(MAX_ITEMS_PER_ORG)
-            .addAllStatuses(Paging.getStatuses(exchange))
-            .build();
+  private <I, P, T> void listItems(Exchange exchange, PageQuery<I, P, T> listing) {
     scanOrgs(
         exchange,
-        org -> replica.queryWithoutTakeover(org, listing.query(), request),
+        org -> replica.queryWithoutTakeover(org, listing.query(), listing.input()),
         (org, result) -> renderItems(org, listing, result),
         (json, orgs) -> {
           putItems(json, listing.name(), orgs);
@@ -159,8 +163,8 @@ final class FleetEndpoints {
         });
   }
 
-  private static <T> OrgItems renderItems(
-      String org, Listing<T> listing, @Nullable QueryResult<Page> result) {
+  private static <P, T> OrgItems renderItems(
+      String org, PageQuery<?, P, T> listing, @Nullable QueryResult<P> result) {
     JsonWriter json = new JsonWriter();
     if (result == null || result.value() == null) {
       return new OrgItems(org, json.toByteArray(), /* isComplete= */ false);
@@ -174,7 +178,8 @@ final class FleetEndpoints {
             org, Arrays.copyOf(json.toByteArray(), previousLength), /* isComplete= */ false);
       }
     }
-    return new OrgItems(org, json.toByteArray(), result.requireValue().getNextCursor().isEmpty());
+    return new OrgItems(
+        org, json.toByteArray(), listing.getNextCursor().apply(result.requireValue()).isEmpty());
   }
 
   private static void putItems(JsonWriter json, String name, List<OrgItems> orgs) {

@@ -46,11 +46,6 @@ final class OperationsEndpoints {
                         200, ClusterJson.beginView(replica.getName(), members).endObject())));
     router.addRoute(
         "GET",
-        "/openapi.json",
-        Access.PUBLIC,
-        exchange -> sendResource(exchange, "openapi.json", Exchange.JSON));
-    router.addRoute(
-        "GET",
         "/v1/orgs/{org}/owner",
         exchange ->
             OwnerCalls.sendQueryResult(
@@ -64,6 +59,14 @@ final class OperationsEndpoints {
             exchange.awaitResult(
                 exchange.limitRead(replica.explain(exchange.getPathParameter("org"))),
                 result -> sendExplanation(exchange, result)));
+  }
+
+  static void addDescriptionRoute(HttpRouter router) {
+    router.addRoute(
+        "GET",
+        "/openapi.json",
+        Access.PUBLIC,
+        exchange -> sendResource(exchange, "openapi.json", Exchange.JSON));
   }
 
   /** A stuck request has not reached a holder, so its answer has no round and version. */

@@ -28,29 +28,49 @@ final class Paging {
 
   private Paging() {}
 
+  /**
+   * The query for one page of an organization's items, which go under the JSON member {@code name}.
+   */
+  record PageQuery<I, P, T>(
+      String name,
+      Query<I, P> query,
+      I input,
+      Function<P, List<T>> getItems,
+      Function<P, String> getNextCursor,
+      BiConsumer<JsonWriter, T> putItem) {
+    void sendPage(OwnerCalls owner, Exchange exchange) {
+      owner.runQuery(
+          exchange,
+          query,
+          input,
+          (json, page) ->
+              putNextCursor(
+                  json.putObjects(name, getItems.apply(page), putItem), getNextCursor.apply(page)));
+    }
+  }
+
   /** One kind of item that an organization lists, under the JSON member {@code name}. */
   record Listing<T>(
       String name,
       Query<PageRequest, Page> query,
       Function<Page, List<T>> getItems,
       BiConsumer<JsonWriter, T> putItem) {
-    void sendPage(OwnerCalls owner, Exchange exchange) {
-
-      PageRequest request =
-          PageRequest.newBuilder()
-              .setLimit(getLimit(exchange))
-              .setCursor(Objects.requireNonNullElse(getCursor(exchange), ""))
-              .setPrefix(Objects.requireNonNullElse(exchange.getQueryParameter("prefix"), ""))
-              .addAllStatuses(getStatuses(exchange))
-              .build();
-      owner.runQuery(
-          exchange,
-          query,
-          request,
-          (json, page) ->
-              putNextCursor(
-                  json.putObjects(name, getItems.apply(page), putItem), page.getNextCursor()));
+    PageQuery<?, ?, ?> createQuery(PageRequest request) {
+      return new PageQuery<>(name, query, request, getItems, Page::getNextCursor, putItem);
     }
+
+    void sendPage(OwnerCalls owner, Exchange exchange) {
+      createQuery(getRequest(exchange)).sendPage(owner, exchange);
+    }
+  }
+
+  static PageRequest getRequest(Exchange exchange) {
+    return PageRequest.newBuilder()
+        .setLimit(getLimit(exchange))
+        .setCursor(Objects.requireNonNullElse(getCursor(exchange), ""))
+        .setPrefix(Objects.requireNonNullElse(exchange.getQueryParameter("prefix"), ""))
+        .addAllStatuses(getStatuses(exchange))
+        .build();
   }
 
   static int getLimit(Exchange exchange) {
