@@ -43,7 +43,8 @@ launch_replica() {
   [ ! -f "$run_directory/$name.log" ] ||
     mv "$run_directory/$name.log" "$run_directory/$name-$EPOCHSECONDS.log"
   write_log start "$name"
-  AWS_ACCESS_KEY_ID=$name JAVA_OPTS="-Xms$heap_size -Xmx$heap_size \
+  AWS_ACCESS_KEY_ID=$name ORGLEDGER_TIMING_LOG=$run_directory/timing.txt \
+    JAVA_OPTS="-Xms$heap_size -Xmx$heap_size \
     -Xlog:gc:file=$run_directory/gc-%p.log:utctime ${JAVA_OPTS:-}" \
     start_process "$name" taskset -c "$(print_cores "$slot")" "$launcher" replica \
     "${store_flags[@]}" --name "$name" --listen "$listen_address:$((7100 + slot))" \

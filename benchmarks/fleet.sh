@@ -145,13 +145,19 @@ finish_load() {
   wait_for_exit load $((duration_seconds + timeout_seconds)) "$run_directory/part.json"
 }
 
-# Logs the ticks of this machine's cores at every second of the measured period.
+# Logs the ticks of this machine's cores, and the bytes that its busiest network interface has sent,
+# at every second of the measured period.
 sample_cpu() {
-  local time line
+  local time line fields sent_bytes
   for ((time = start_time; time <= start_time + duration_seconds; time++)); do
     sleep_until "$time"
     read -r line </proc/stat
     write_log cpu "$role/$host" "$line"
+    sent_bytes=0
+    while IFS=' :' read -ra fields; do
+      [[ ${fields[9]:-} =~ ^[0-9]+$ ]] && ((fields[9] > sent_bytes)) && sent_bytes=${fields[9]}
+    done <<<"$(</proc/net/dev)"
+    write_log sent "$role/$host" "$sent_bytes"
   done
 }
 
@@ -171,12 +177,32 @@ verify_totals() {
 
 # Merges the files of all machines. They are kept, so that `bench report` can select other periods.
 print_report() {
-  local directory=$WORK_DIRECTORY/machines flags=() log
+  local directory=$WORK_DIRECTORY/machines-$seed flags=() log exit_code=0
   download_results "$directory"
-  tar -czf "$run_directory/machines.tar.gz" -C "$directory" .
-  for log in "$directory"/*/machine.txt; do flags+=(--machine-log "$log"); done
-  "$launcher" bench report --partial --no-verify --json-file "$run_directory/report.json" \
-    "${flags[@]}" "$directory"/*/part.json | tee "$run_directory/report.txt"
+  for log in "$directory"/*/{machine,timing}.txt; do
+    [ ! -f "$log" ] || flags+=(--machine-log "$log")
+  done
+  JAVA_OPTS="-XX:MaxRAMPercentage=60 ${JAVA_OPTS:-}" "$launcher" bench report --partial --no-verify \
+    --json-file "$run_directory/report.json" "${flags[@]}" "$directory"/*/part.json |
+    tee "$run_directory/report.txt" || exit_code=$?
+  rm -f "$run_directory/part.json"
+  archive_files "$directory" logs -name '*.log' ! -name 'gc-*'
+  archive_files "$directory" inputs -name part.json -o -name machine.txt
+  archive_files "$directory" timing -name timing.txt
+  archive_files "$directory" gc -name 'gc-*'
+  return "$exit_code"
+}
+
+# Puts the files below $1 that match the arguments $3... of `find` into the archive $2.tar.gz. That
+# goes to the results while they stay below MAX_RESULT_MB, and else stays in WORK_DIRECTORY.
+archive_files() {
+  local archive=$WORK_DIRECTORY/$2-$seed.tar.gz
+  (cd "$1" && find . "${@:3}" | tar -czf "$archive" -T -)
+  if (($(du -cks "$run_directory" "$archive" | tail -n 1 | cut -f1) < ${MAX_RESULT_MB:-19} * 1000)); then
+    mv "$archive" "$run_directory/$2.tar.gz"
+  else
+    print_progress "$archive is too large for $run_directory"
+  fi
 }
 
 # At c3e1efa, a fleet of over 64 replicas takes more joins in a minute than an eighth of its size

@@ -97,6 +97,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [hot-key-export](decisions/operations/hot-key-export.md) | Store reads of a key that is checkpointed continuously | Current |
 | [import-format](decisions/operations/import-format.md) | JSON Lines with parts, so that a fragment is detected | Current |
 | [restore](decisions/operations/restore.md) | Manifests, rounds and pauses of a restore | Current |
+| [stage-timing](decisions/operations/stage-timing.md) | The stages of the same slow writes, from one run | Current |
 | [start-up](decisions/operations/start-up.md) | The launcher and the class archive | Current |
 | [stuck-work](decisions/operations/stuck-work.md) | Stuck work is reported, and permanent errors are not retried at full rate | Current |
 | [one-core-compiler](decisions/operations/one-core-compiler.md) | The optimizing compiler on one core is optional, at a low priority | Current |

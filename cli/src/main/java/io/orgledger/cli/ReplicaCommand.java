@@ -14,6 +14,7 @@ import io.orgledger.server.ServerSettings;
 import io.orgledger.server.webhook.WebhookSender;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,15 @@ final class ReplicaCommand implements Callable<Integer> {
               + " Default: a short one.")
   @Nullable Boolean warmUp;
 
+  // The log shows which replicas, keys and stages made the slow writes of each second. It is off by
+  // default because it grows by about 1.5 KB a second. Turn it on to explain a latency tail
+  // (journal/decisions/operations/stage-timing.md).
+  @Option(
+      names = "--timing-log",
+      paramLabel = "FILE",
+      description = "Append each second's CPU time, and the stages of its slow and typical writes.")
+  @Nullable Path timingLogFile;
+
   @Spec CommandSpec spec;
 
   /** Completes on a signal, and fails when the replica stops by itself. */
@@ -117,10 +127,14 @@ final class ReplicaCommand implements Callable<Integer> {
       // The port is bound first: joining fences a running replica of the same name, which a process
       // that then fails on its port must not do.
       try (webhooks;
+          TimingLog timingLog = timingLogFile == null ? null : new TimingLog(timingLogFile);
           replica;
           LedgerServer server = LedgerServer.start(replica, serverSettings)) {
         server.setWarmingUp(true);
         if (stop.startReplica(replica)) {
+          if (timingLog != null) {
+            timingLog.start((EmbeddedReplica) replica);
+          }
           if (!warmUpEnd.isDone() && isStandby(replica)) {
             CompletableFuture.anyOf(warmUpEnd, stopRequest).join();
           }

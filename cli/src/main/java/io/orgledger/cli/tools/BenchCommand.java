@@ -14,6 +14,7 @@ import io.orgledger.testkit.bench.KeyGroups;
 import io.orgledger.testkit.bench.KeyHistory;
 import io.orgledger.testkit.bench.KeyMove;
 import io.orgledger.testkit.bench.LoadRun;
+import io.orgledger.testkit.bench.MachineLog;
 import io.orgledger.testkit.bench.Preloader;
 import io.orgledger.testkit.bench.RunResult;
 import io.orgledger.testkit.bench.Scenario;
@@ -143,7 +144,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (preloadsOnly) {
       return preloadDataDirectory();
     }
-    if (workload.scenario.isDeploy()) {
+    if (workload.scenario.needsAuditTrail()) {
       cluster.storeFlags.add("--audit");
     }
     StoreCertificate certificate = null;
@@ -181,11 +182,14 @@ public final class BenchCommand implements Callable<Integer> {
       deployment.killReplicas();
       storeLimits.removeLimits(deployment);
       run.expectedTotals().get(0).addInitialTotals(initialTotals);
-      if (workload.scenario.isDeploy() && deployment.getLocalStore() != null) {
+      if (workload.scenario.needsAuditTrail() && deployment.getLocalStore() != null) {
         for (int index = 0; index < cluster.shardCount; index++) {
           Path storeDirectory = cluster.getDirectory().resolve("store-" + index);
           run.timeline().moves().addAll(KeyMove.readAuditTrail(storeDirectory));
         }
+      }
+      if (cluster.timingLogFile != null) {
+        MachineLog.readTimingLog(cluster.timingLogFile, run);
       }
       if (resultFile != null) {
         run.writeFile(resultFile);
@@ -311,6 +315,8 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     if (replicaUrls.isEmpty()) {
       printProgress("Starting " + cluster.replicaCount + " replicas");
+      cluster.timingLogFile = cluster.getDirectory().resolve("timing.txt").toAbsolutePath();
+      Files.deleteIfExists(cluster.timingLogFile);
       cluster.startReplicas(deployment, routing);
       // The first replicas of a fleet are ready before their warm-up has ended.
       for (ServerProcess replica : requireNonNull(deployment.getLocalCluster()).getReplicas()) {

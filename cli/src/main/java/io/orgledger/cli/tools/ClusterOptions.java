@@ -101,6 +101,9 @@ public final class ClusterOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
+  /** The {@code --timing-log} of all replicas, if any. */
+  @Nullable Path timingLogFile;
+
   private @Nullable Path directory;
 
   /** Accepts a value that is also a flag of this command, such as {@code --warm-up}. */
@@ -157,6 +160,11 @@ public final class ClusterOptions {
         replicaLauncher == null
             ? ProcessSettings.getCurrentLauncher()
             : List.of(replicaLauncher.toAbsolutePath().toString());
+    if (timingLogFile != null) {
+      // Unlike the flag, the variable is ignored by a build without that log.
+      launcher = new ArrayList<>(launcher);
+      launcher.addAll(0, List.of("env", "ORGLEDGER_TIMING_LOG=" + timingLogFile));
+    }
     // A fixed size, so that the growth of the heap is not part of a measurement.
     List<String> javaOptions =
         new ArrayList<>(List.of("-Xms" + replicaHeap, "-Xmx" + replicaHeap, GcSummary.LOG_OPTION));

@@ -24,6 +24,7 @@ import io.orgledger.internal.loop.CallbackDispatcher;
 import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.routing.WriteTimer;
 import io.orgledger.internal.time.TimeSource;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -253,6 +254,12 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
   @Override
   public CompletableFuture<SortedMap<String, Long>> getMetrics() {
     return inspectEngines(RunningEngine::readMetrics).thenApply(Diagnostics::combineMetrics);
+  }
+
+  /** Runs {@code reader} on the protocol thread of each engine, and returns its results. */
+  public <T> CompletableFuture<List<T>> inspectWriteTimers(Function<WriteTimer, T> reader) {
+    return inspectEngines(
+        engine -> engine.inspect(inspected -> reader.apply(inspected.getWriteTimer())));
   }
 
   @Override

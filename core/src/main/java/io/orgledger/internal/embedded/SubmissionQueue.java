@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.QueuedCallback;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.Submitter;
 import io.orgledger.internal.loop.ResultCallbacks;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,7 @@ final class SubmissionQueue {
 
     private final boolean[] delivered;
     private final @Nullable Request[] requests;
+    private final long submitNanos;
     private final long deadlineNanos;
     private final SubmissionAdmission.Demand demand;
     private final Executor executor;
@@ -90,6 +93,7 @@ final class SubmissionQueue {
       this.executor = executor;
       this.receiver = receiver;
       long nowNanos = System.nanoTime();
+      submitNanos = nowNanos;
       deadlineNanos = nowNanos + timeoutNanos;
       demand = new SubmissionAdmission.Demand(requests, nowNanos);
     }
@@ -139,6 +143,28 @@ final class SubmissionQueue {
 
     void refuseAsNotRunning(ResultCallbacks callbacks) {
       refuse(NOT_RUNNING, callbacks);
+    }
+  }
+
+  private final class Callback implements Consumer<Response>, QueuedCallback {
+    private final Submission submission;
+    private final int index;
+    private final long queuedNanos;
+
+    Callback(Submission submission, int index, long queuedNanos) {
+      this.submission = submission;
+      this.index = index;
+      this.queuedNanos = queuedNanos;
+    }
+
+    @Override
+    public void accept(Response response) {
+      answer(submission, index, response);
+    }
+
+    @Override
+    public long getQueuedNanos() {
+      return queuedNanos;
     }
   }
 
@@ -245,7 +271,7 @@ final class SubmissionQueue {
       if (submission.startedCount == submission.requests.length) {
         dequeued.remove();
       }
-      startRequest(submission, index, submission.deadlineNanos - nowNanos);
+      startRequest(submission, index, nowNanos);
     }
     synchronized (queue) {
       turnScheduled = !queue.isEmpty() || !dequeued.isEmpty();
@@ -272,13 +298,17 @@ final class SubmissionQueue {
     }
   }
 
-  private void startRequest(Submission submission, int index, long timeoutNanos) {
+  private void startRequest(Submission submission, int index, long nowNanos) {
+    long timeoutNanos = submission.deadlineNanos - nowNanos;
     Request request = Objects.requireNonNull(submission.requests[index]);
     Response refusal = timeoutNanos <= 0 ? TIMED_OUT : Messages.findSizeViolation(request);
     if (refusal != null) {
       answer(submission, index, refusal);
     } else {
-      engine.submit(request, timeoutNanos, response -> answer(submission, index, response));
+      engine.submit(
+          request,
+          timeoutNanos,
+          new Callback(submission, index, nowNanos - submission.submitNanos));
     }
   }
 

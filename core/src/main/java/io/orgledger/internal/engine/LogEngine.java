@@ -29,6 +29,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.routing.Router;
+import io.orgledger.internal.routing.WriteTimer;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
@@ -405,6 +406,10 @@ public final class LogEngine {
 
   List<Long> getCompletedJoinerLogIds() {
     return current == null ? List.of() : current.mover().getCompletedJoinerLogIds();
+  }
+
+  public WriteTimer getWriteTimer() {
+    return router.getWriteTimer();
   }
 
   /** Returns the latest takeovers, newest first. */

@@ -3,6 +3,7 @@ package io.orgledger.internal.key;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.WriteStage;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.OperationRunner.Outcome;
@@ -159,7 +160,10 @@ public final class HeadWriter {
 
     /** Must precede the put, which may land even if it is rejected or abandoned (safety rule 5). */
     public void markPossiblyApplied() {
-      outcomes.keySet().forEach(Call::markPossiblyApplied);
+      for (Call call : outcomes.keySet()) {
+        call.markPossiblyApplied();
+        call.enterStage(WriteStage.HEAD_PUT, scheduler);
+      }
     }
 
     /** Sends the answers and starts the effects, once the store has accepted the head. */

@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.log.EarlyConfirmation;
@@ -43,6 +44,10 @@ final class OutcomeCommitter {
         () -> {
           held.recordCommitWait(Math.max(0, scheduler.getEventNanos() - nowNanos));
           if (call != null) {
+            CommitTiming commit = log.getLatestCommit();
+            if (call.timing != null && commit != null) {
+              call.timing.addCommit(commit);
+            }
             router.completeCall(call, addCausalTime(call, listing, response));
           }
           if (afterSave != null) {

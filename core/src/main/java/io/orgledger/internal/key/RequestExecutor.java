@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.WriteStage;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.execution.OperationRunner.Completed;
@@ -60,6 +61,8 @@ final class RequestExecutor {
   }
 
   void executeCall(HeldKey held, Call call) {
+    call.enterStage(
+        held.getListing().isServing() ? WriteStage.LOAD : WriteStage.KEY_WAIT, scheduler);
     KeyState state = held.getListing().getState();
     if (!held.getListing().isServing() || state == null) {
       if (!held.getListing().isServing() || router.tryQueueForLoad(call)) {
@@ -94,6 +97,11 @@ final class RequestExecutor {
     long endNanos = scheduler.getNanos();
     held.recordRun(startNanos, endNanos);
     fairScheduler.recordRun(held, startNanos, endNanos);
+    if (call.timing != null) {
+      call.timing.enterStage(WriteStage.APPLY, startNanos);
+      call.timing.enterStage(
+          outcome instanceof Completed ? WriteStage.BATCH_WAIT : WriteStage.LOAD, endNanos);
+    }
     if (outcome instanceof Completed completed) {
       held.countRequest();
       committer.commitOutcome(held, completed, call, endNanos);

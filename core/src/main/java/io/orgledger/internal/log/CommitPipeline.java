@@ -3,11 +3,13 @@ package io.orgledger.internal.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.history.ChangeLog;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
+import io.orgledger.internal.proto.BatchTiming;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.HedgePolicy;
 import io.orgledger.internal.stream.StreamSender;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,14 +62,17 @@ final class CommitPipeline {
   private boolean committing;
 
   private boolean nextCommitUrgent;
+  private @Nullable CommitTiming latestCommit;
 
   /** A periodic root waits for one running spill, whose batches it would otherwise repeat. */
   private boolean hasSpilledForRoot;
 
   private final class StreamListener implements StreamSender.Listener {
     @Override
-    public void onBatchesSaved(long batchNumber) {
-      completeBatches(batchNumber);
+    public void onBatchesSaved(long batchNumber, long writerLogId, List<BatchTiming> timings) {
+      long nowNanos = scheduler.getNanos();
+      completeBatches(
+          batchNumber, batch -> batch.describeStreamCommit(nowNanos, writerLogId, timings));
     }
 
     @Override
@@ -120,6 +126,10 @@ final class CommitPipeline {
 
   ReadBarrier getReadBarrier() {
     return barrier;
+  }
+
+  @Nullable CommitTiming getLatestCommit() {
+    return latestCommit;
   }
 
   void appendWrite(LogKeyEntry key, Runnable onSaved) {
@@ -290,7 +300,9 @@ final class CommitPipeline {
           pacer.recordEnd(scheduler.getNanos());
           stream.onRootSaved(root);
           runSet.deleteRuns(droppedRuns);
-          completeBatches(batch.number);
+          long nowNanos = scheduler.getNanos();
+          completeBatches(
+              batch.number, saved -> saved.describeRootCommit(batch.startNanos, nowNanos));
           committing = false;
           barrier.completeRequest(callbacks, pacer.getLastStartNanos());
         });
@@ -316,12 +328,13 @@ final class CommitPipeline {
   }
 
   /** Completes the batches up to {@code batchNumber}, which a root or segments have saved. */
-  private void completeBatches(long batchNumber) {
+  private void completeBatches(long batchNumber, Function<UnsavedBatch, CommitTiming> timer) {
     while (lifetime.isActive()
         && !unsavedBatches.isEmpty()
         && unsavedBatches.element().number <= batchNumber) {
       UnsavedBatch batch = unsavedBatches.remove();
       savedWriteCount.add(batch.getWriteCount());
+      latestCommit = timer.apply(batch);
       batch.completeWrites(lifetime);
       barrier.completeRequest(batch.confirmCallbacks, batch.startNanos);
     }

@@ -3,6 +3,7 @@ package io.orgledger.internal.log;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -23,6 +24,7 @@ import io.orgledger.internal.stream.StreamService;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open log of a replica, which saves the writes of all its keys (safety rule 1). It assembles:
@@ -179,6 +181,11 @@ public final class LogWriter {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
     pipeline.appendWrite(key, changes.appendWrite(key, requireNonNull(key.getState()), onSaved));
+  }
+
+  /** Returns the times of the batch that was saved last, or whose callbacks are running. */
+  public @Nullable CommitTiming getLatestCommit() {
+    return pipeline.getLatestCommit();
   }
 
   /** Ends the round with the next commit, after its last write. */

@@ -1,7 +1,11 @@
 package io.orgledger.internal.log;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.proto.BatchTiming;
 import io.orgledger.internal.proto.Listing;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +42,25 @@ final class UnsavedBatch {
 
   int getWriteCount() {
     return writes.size();
+  }
+
+  CommitTiming describeRootCommit(long putStartNanos, long savedNanos) {
+    return new CommitTiming(startNanos, savedNanos, 0, 0, savedNanos - putStartNanos);
+  }
+
+  /** Without an entry in {@code timings}, as after a lost message, all time counts as the put. */
+  CommitTiming describeStreamCommit(long savedNanos, long writerLogId, List<BatchTiming> timings) {
+    for (BatchTiming timing : timings) {
+      if (timing.getLastBatch() >= number) {
+        return new CommitTiming(
+            startNanos,
+            savedNanos,
+            writerLogId,
+            MICROSECONDS.toNanos(timing.getSlotWaitMicros()),
+            MICROSECONDS.toNanos(timing.getPutMicros()));
+      }
+    }
+    return new CommitTiming(startNanos, savedNanos, writerLogId, 0, savedNanos - startNanos);
   }
 
   /** Answers the writes in order of arrival, and before the callback of their round's release. */

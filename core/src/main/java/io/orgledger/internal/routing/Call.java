@@ -1,7 +1,10 @@
 package io.orgledger.internal.routing;
 
 import io.orgledger.internal.base.QueueLimit;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.WriteStage;
+import io.orgledger.internal.base.WriteTiming;
 import io.orgledger.internal.log.EarlyConfirmation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.Forward;
@@ -93,6 +96,9 @@ public final class Call {
   public @Nullable PagePins pins;
   public @Nullable EarlyConfirmation confirmation;
 
+  /** Null unless the {@link WriteTimer} of the entry replica has selected the call. */
+  public @Nullable WriteTiming timing;
+
   @Nullable Call previous;
   @Nullable Call next;
 
@@ -112,6 +118,7 @@ public final class Call {
     senderAttempt = origin.getAttempt();
     hopCount = origin.getHopCount();
     toHolder = origin.getToHolder();
+    timing = origin.getTimed() ? new WriteTiming(arrivalNanos, 1) : null;
     keyHash = Text.computeHash(request.getKey());
   }
 
@@ -145,6 +152,13 @@ public final class Call {
   /** Notes that the write is in this replica's state, and so may be saved (safety rule 5). */
   public void markPossiblyApplied() {
     unresolvedCount++;
+  }
+
+  /** Starts {@code stage} now. Only a timed call reads the clock. */
+  public void enterStage(WriteStage stage, Scheduler clock) {
+    if (timing != null) {
+      timing.enterStage(stage, clock.getNanos());
+    }
   }
 
   /** Unpins the pages, unless the memory budget counts them. */

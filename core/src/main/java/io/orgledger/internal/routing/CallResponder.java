@@ -16,13 +16,16 @@ final class CallResponder {
   private final PendingCalls pending;
   private final ForwardTable forwardedCalls;
   private final PeerOutbox outbox;
+  private final WriteTimer timer;
 
   CallResponder(
       Scheduler scheduler,
       AdmissionController admission,
       PendingCalls pending,
       ForwardTable forwardedCalls,
-      PeerOutbox outbox) {
+      PeerOutbox outbox,
+      WriteTimer timer) {
+    this.timer = timer;
     this.scheduler = scheduler;
     this.admission = admission;
     this.pending = pending;
@@ -85,18 +88,23 @@ final class CallResponder {
   /** Sends an answer without any bookkeeping, which suffices for a call that was not admitted. */
   void sendAnswer(Call call, Response response, boolean retry) {
     if (call.callback != null) {
+      if (call.timing != null) {
+        timer.finishWrite(call, call.timing, response);
+      }
       call.callback.accept(response);
       return;
     }
-    outbox
-        .getMessage(call.senderLogId, response.getResult().size())
-        .addAnswers(
-            ForwardResponse.newBuilder()
-                .setForwardId(call.senderForwardId)
-                .setAttempt(call.senderAttempt)
-                .setRetry(retry)
-                .setServiceMillis(
-                    (int) NANOSECONDS.toMillis(scheduler.getEventNanos() - call.arrivalNanos))
-                .setResponse(response));
+    ForwardResponse.Builder answer =
+        ForwardResponse.newBuilder()
+            .setForwardId(call.senderForwardId)
+            .setAttempt(call.senderAttempt)
+            .setRetry(retry)
+            .setServiceMillis(
+                (int) NANOSECONDS.toMillis(scheduler.getEventNanos() - call.arrivalNanos))
+            .setResponse(response);
+    if (call.timing != null) {
+      answer.setStageTimes(timer.describeStages(call.timing));
+    }
+    outbox.getMessage(call.senderLogId, response.getResult().size()).addAnswers(answer);
   }
 }

@@ -8,6 +8,8 @@ import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.WriteStage;
+import io.orgledger.internal.base.WriteTiming;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
@@ -18,6 +20,7 @@ import io.orgledger.internal.proto.PrefetchHint;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
+import io.orgledger.internal.proto.StageTimes;
 import io.orgledger.internal.routing.Call.Hop;
 import io.orgledger.internal.routing.Call.Location;
 import io.orgledger.internal.store.FeatureLevel;
@@ -49,6 +52,7 @@ public final class Router {
   private final ForwardTable forwardedCalls = new ForwardTable();
   private final CallResponder responder;
   private final CallSweeper sweeper;
+  private final WriteTimer timer;
   private final RelayTable relays;
   private final BulkLanes lanes;
   private final Supplier<FeatureLevel> featureLevel;
@@ -94,7 +98,8 @@ public final class Router {
     tooManyKeysCount = metrics.getCounter("refused_requests_total{reason=\"too_many_keys\"}");
     unsupportedCount = metrics.getCounter("refused_requests_total{reason=\"unsupported_command\"}");
     cutOffCount = metrics.getCounter(CallSweeper.CUT_OFF_COUNTER);
-    responder = new CallResponder(scheduler, admission, pending, forwardedCalls, outbox);
+    timer = new WriteTimer(scheduler, membership::getView, metrics);
+    responder = new CallResponder(scheduler, admission, pending, forwardedCalls, outbox, timer);
 
     explainTimeouts = new ExplainTimeoutHandler(scheduler, metrics.getProblems(), responder);
     sweeper =
@@ -105,7 +110,11 @@ public final class Router {
 
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
     long nowNanos = scheduler.getEventNanos();
-    admitCall(new Call(request, nowNanos, timeoutNanos, callback, 0, Forward.getDefaultInstance()));
+    var call = new Call(request, nowNanos, timeoutNanos, callback, 0, Forward.getDefaultInstance());
+    if (call.isWrite()) {
+      timer.sampleWrite(call);
+    }
+    admitCall(call);
   }
 
   /** Handles the offers of a message first: the calls beside them may be for the same keys. */
@@ -119,7 +128,7 @@ public final class Router {
     }
     touchCalls(message.getAnswersList());
     for (ForwardResponse answer : message.getAnswersList()) {
-      handleAnswer(answer, nowNanos);
+      handleAnswer(senderLogId, answer, nowNanos);
     }
     for (Forward forward : message.getForwardsList()) {
       long timeoutMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, forward.getTimeoutMillis()));
@@ -231,6 +240,10 @@ public final class Router {
     outbox.flush();
   }
 
+  public WriteTimer getWriteTimer() {
+    return timer;
+  }
+
   public PeerOutbox getOutbox() {
     return outbox;
   }
@@ -279,8 +292,15 @@ public final class Router {
     }
     call.location = Location.LOCAL;
     admission.removeCall(call);
+    WriteTiming timing = call.timing;
+    if (timing != null) {
+      timing.restartRouting(scheduler.getNanos());
+    }
     LocalKeys current = localKeys;
     if (current != null && current.acceptIfHolding(call)) {
+      if (timing != null && timing.getStage() == WriteStage.QUEUE) {
+        call.enterStage(WriteStage.KEY_WAIT, scheduler);
+      }
       if (!call.wasHeld) {
         call.wasHeld = true;
         membership.countHeldRequest(call.keyHash);
@@ -306,6 +326,7 @@ public final class Router {
             || preferred.logId() == current.getLogId()
             || call.hopCount >= MAX_HOPS)) {
       if (call.isNoTakeoverRead() || tryQueueForLoad(call)) {
+        call.enterStage(WriteStage.KEY_WAIT, scheduler);
         current.resolveHolder(call);
       }
     } else if (preferred == null || call.hopCount >= MAX_HOPS) {
@@ -373,6 +394,9 @@ public final class Router {
 
   private void delayCall(Call call) {
     call.location = Location.DELAYED;
+    if (call.timing != null && call.timing.getStage() != WriteStage.FORWARD) {
+      call.enterStage(WriteStage.RETRY, scheduler);
+    }
     if (delayedCalls.isEmpty()) {
       scheduler.schedule(RETRY_DELAY_NANOS, this::retryDelayedCalls);
     }
@@ -406,6 +430,7 @@ public final class Router {
     if (call.forwardId == 0) {
       forwardedCalls.addCall(call);
     }
+    call.enterStage(WriteStage.FORWARD, scheduler);
     call.attempt++;
     call.hop = hop;
     call.targetLogId = logId;
@@ -435,6 +460,7 @@ public final class Router {
                 .setHopCount(call.hopCount + 1)
                 .setToHolder(call.hop == Hop.HOLDER)
                 .setTimeoutMillis(timeoutMillis)
+                .setTimed(call.timing != null && featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3))
                 .setRequest(call.request));
   }
 
@@ -449,7 +475,7 @@ public final class Router {
     CpuCache.consumeValue(sum);
   }
 
-  private void handleAnswer(ForwardResponse answer, long nowNanos) {
+  private void handleAnswer(long senderLogId, ForwardResponse answer, long nowNanos) {
     Call call = forwardedCalls.findCall(answer.getForwardId());
     if (call == null) {
       return;
@@ -478,6 +504,12 @@ public final class Router {
     } else if (latest || !(CallResponder.isRefusal(status) || status == Status.STATUS_UNKNOWN)) {
       forwardNanos.add(nowNanos - call.sentNanos);
       if (tryRetainResult(call, answer.getResponse())) {
+        if (call.timing != null) {
+          StageTimes times = answer.getStageTimes();
+          long holderLogId = times.getHolderLogId() == 0 ? senderLogId : times.getHolderLogId();
+          call.timing.addPeerStages(times.getStageMicrosList(), latest, nowNanos);
+          call.timing.setLogIds(holderLogId, times.getWriterLogId());
+        }
         completeCall(call, answer.getResponse());
       } else if (!call.isWrite()) {
         completeCall(call, ErrorResponses.OVERLOADED);

@@ -43,6 +43,7 @@ final class Attachment {
 
   final AttachmentId id;
   final long logId;
+  final BatchTimes times = new BatchTimes();
   int writesPerSecond;
   long lastMessageNanos;
 

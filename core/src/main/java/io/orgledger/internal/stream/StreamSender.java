@@ -11,6 +11,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.proto.AttachmentId;
+import io.orgledger.internal.proto.BatchTiming;
 import io.orgledger.internal.proto.CloseRequest;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
@@ -96,7 +97,7 @@ public final class StreamSender {
   /** The log whose batches are sent. */
   public interface Listener {
     /** Segments have saved all batches up to {@code batchNumber}. */
-    void onBatchesSaved(long batchNumber);
+    void onBatchesSaved(long batchNumber, long writerLogId, List<BatchTiming> timings);
 
     /**
      * The result of {@link StreamSender#isSending} or {@link StreamSender#isRootDue} has changed.
@@ -514,7 +515,7 @@ public final class StreamSender {
     if (savesBatch) {
       planner.recordSavedBatch();
       lastSavedBatch = progress.getSavedBatch();
-      listener.onBatchesSaved(lastSavedBatch);
+      listener.onBatchesSaved(lastSavedBatch, id.getWriterLogId(), progress.getBatchTimingsList());
     }
   }
 

@@ -14,6 +14,7 @@ import io.orgledger.internal.proto.StreamAppend;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.proto.StreamMessage;
 import io.orgledger.internal.proto.StreamProgress;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
@@ -181,6 +182,12 @@ final class StreamWriter {
     }
     attachment.writesPerSecond = append.getWritesPerSecond();
     attachment.lastMessageNanos = scheduler.getEventNanos();
+    if (append.getBatchesCount() > 0 && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
+      attachment.times.recordArrival(
+          append.getBatches(append.getBatchesCount() - 1).getNumber(),
+          attachment.getLastSavedBatch(),
+          attachment.lastMessageNanos);
+    }
     if (!attachment.tryAppend(append)) {
       closeAttachment(attachment);
     } else if (hasAppendOfExpectedHolders()
@@ -373,6 +380,7 @@ final class StreamWriter {
       attachment.isBatchExpected = attachment.hasNewBatch();
       if (attachment.hasSegmentPart()) {
         builder.addParts(attachment.takeSegmentPart());
+        attachment.times.recordPutStart(scheduler.getNanos());
       }
     }
     Slot segment = builder.build();
@@ -451,6 +459,8 @@ final class StreamWriter {
         .setPutIntervalNanos(intervalNanos == settings.putIntervalNanos() ? 0 : intervalNanos)
         .setClosed(!attachment.isOpen())
         .addAllMarkerNumbers(sink.getMarkerNumbers())
+        .addAllBatchTimings(
+            attachment.times.takeSavedBatches(attachment.getLastSavedBatch(), scheduler.getNanos()))
         .build();
   }
 

@@ -53,7 +53,7 @@ final class DeployReport {
     movesByKey = run.timeline().moves().stream().collect(groupingBy(KeyMove::keyIndex));
   }
 
-  /** Needs the section {@code latency_ms} in {@code root}. Adds nothing without a deploy. */
+  /** Needs the section {@code latency_ms} in {@code root}. Adds only phases without a deploy. */
   static void addFigures(RunResult run, ObjectNode root) {
     var report = new DeployReport(run, root);
     List<Long> drainMillis = report.getDurationsMillis(Kind.TERM, Kind.EXIT);
@@ -64,6 +64,7 @@ final class DeployReport {
       report.addHandoffP99(drainMillis.size());
       report.addCauses();
     }
+    PhaseReport.addFigures(run, root, move -> report.findCause(move) == Cause.JOIN);
   }
 
   /** Returns the time from each {@code first} event in the period to a {@code second} after it. */

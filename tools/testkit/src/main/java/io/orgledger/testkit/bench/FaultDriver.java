@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.FaultRule.Action;
 import io.orgledger.testkit.bench.Timeline.Fault;
+import io.orgledger.testkit.bench.Timeline.ReplicaEvent;
+import io.orgledger.testkit.bench.Timeline.ReplicaEvent.Kind;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalEmulator;
 import io.orgledger.testkit.cluster.LocalZone;
@@ -101,11 +103,17 @@ final class FaultDriver {
     long killNanos = EpochClock.getNanos();
     victims.forEach(ServerProcess::sendKill);
     timeline.faults().add(new Fault("kill", killNanos, killNanos));
+    recordSignal(killNanos, Kind.KILL, victims);
     for (ServerProcess victim : victims) {
       progress.accept("Sent SIGKILL to " + victim.getName());
       victim.kill();
       deployment.removeReplicaUrl(victim.getUrl());
     }
+  }
+
+  private void recordSignal(long nanos, Kind signal, List<ServerProcess> victims) {
+    victims.forEach(
+        victim -> timeline.events().add(new ReplicaEvent(nanos, signal, victim.getName())));
   }
 
   private void pauseReplica() throws IOException, InterruptedException {
@@ -117,6 +125,8 @@ final class FaultDriver {
     victim.resume();
     progress.accept("Sent SIGCONT to " + victim.getName());
     timeline.faults().add(new Fault("pause", pauseNanos, EpochClock.getNanos()));
+    recordSignal(pauseNanos, Kind.STOP, List.of(victim));
+    recordSignal(EpochClock.getNanos(), Kind.CONT, List.of(victim));
   }
 
   /** SIGKILL at once would reset the connections, which a machine without power does not. */
@@ -129,6 +139,7 @@ final class FaultDriver {
       progress.accept("Sent SIGSTOP to " + victim.getName());
     }
     timeline.faults().add(new Fault(faultName, lossNanos, lossNanos));
+    recordSignal(lossNanos, Kind.STOP, victims);
     Thread.sleep(plan.duration().toMillis());
     for (ServerProcess victim : victims) {
       victim.kill();

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orgledger.testkit.bench.ResourceUsage.Group;
 import io.orgledger.testkit.load.MeasuredPeriod;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -17,12 +19,19 @@ import java.util.stream.Stream;
  * and the time that a hypervisor took. A machine is called {@code ROLE/HOST}.
  */
 final class MachineCpu {
+  static final Set<Group> GROUPS = EnumSet.range(Group.MACHINE_TOTAL, Group.MACHINE_SENT_BYTES);
+
   /** A generator or an emulator that is busier than this adds its own queueing to the latency. */
   private static final int MAX_SUPPORT_BUSY_PERCENT = 80;
 
   private static final List<String> SUPPORT_ROLES = List.of("generator", "store");
+  private static final int USER_INDEX = 0;
+  private static final int NICE_INDEX = 1;
+  private static final int SYSTEM_INDEX = 2;
   private static final int IDLE_INDEX = 3;
   private static final int IO_WAIT_INDEX = 4;
+  private static final int IRQ_INDEX = 5;
+  private static final int SOFT_IRQ_INDEX = 6;
   private static final int STEAL_INDEX = 7;
 
   private MachineCpu() {}
@@ -45,7 +54,21 @@ final class MachineCpu {
         Group.MACHINE_BUSY,
         totalTicks - ticks[IDLE_INDEX] - ticks[IO_WAIT_INDEX],
         Group.MACHINE_STEAL,
-        ticks[STEAL_INDEX]);
+        ticks[STEAL_INDEX],
+        Group.MACHINE_USER,
+        ticks[USER_INDEX] + ticks[NICE_INDEX],
+        Group.MACHINE_SYSTEM,
+        ticks[SYSTEM_INDEX],
+        Group.MACHINE_INTERRUPTS,
+        ticks[IRQ_INDEX] + ticks[SOFT_IRQ_INDEX],
+        Group.MACHINE_IO_WAIT,
+        ticks[IO_WAIT_INDEX],
+        Group.MACHINE_IDLE,
+        ticks[IDLE_INDEX]);
+  }
+
+  static String getRole(String machine) {
+    return machine.substring(0, machine.indexOf('/'));
   }
 
   /** Adds {@code machines} and {@code machine_roles} to a {@link Report}. */
@@ -57,7 +80,7 @@ final class MachineCpu {
     Map<String, List<String>> machinesByRole = new TreeMap<>();
     ObjectNode machines = root.putObject("machines");
     for (String machine : busy.keySet()) {
-      String role = machine.substring(0, machine.indexOf('/'));
+      String role = getRole(machine);
       machinesByRole.computeIfAbsent(role, unused -> new ArrayList<>()).add(machine);
       machines
           .putObject(machine)

@@ -2,6 +2,7 @@ package io.orgledger.testkit.bench;
 
 import static io.orgledger.testkit.load.EpochClock.NANOS_PER_SECOND;
 
+import io.orgledger.testkit.bench.ResourceUsage.Group;
 import io.orgledger.testkit.bench.Timeline.Fault;
 import io.orgledger.testkit.bench.Timeline.ReplicaEvent;
 import io.orgledger.testkit.bench.Timeline.ReplicaEvent.Kind;
@@ -23,12 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * cpu ROLE/HOST FIRST_LINE_OF_PROC_STAT
+ * sent ROLE/HOST BYTE_COUNT
  * start|ready|term|kill|stop|cont|exit REPLICA_NAME
  * fault NAME
  * move KEY_INDEX SOURCE_NAME TARGET_NAME
  * verified KEY_COUNT WRONG_KEY_COUNT UNCERTAIN_KEY_COUNT
  * warning|problem TEXT
  * </pre>
+ *
+ * <p>The lines of a replica's {@code --timing-log} are accepted too.
  */
 public final class MachineLog {
   private static final int NANO_DIGITS = 9;
@@ -37,6 +41,9 @@ public final class MachineLog {
   private final RunResult run;
   private final Map<List<Object>, Long> previousTicks = new HashMap<>();
   private Verification verification = new Verification(0, 0, 0, List.of());
+
+  /** Of the file that is being read. */
+  private @Nullable String machineName;
 
   private MachineLog(RunResult run) {
     this.run = run;
@@ -59,13 +66,7 @@ public final class MachineLog {
     }
     var log = new MachineLog(run);
     for (Path file : files) {
-      for (String line : Files.readAllLines(file)) {
-        try {
-          log.addLine(line);
-        } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-          throw new IOException(file + " is not a machine log: it has the line '" + line + "'", e);
-        }
-      }
+      log.addFile(file);
     }
     log.addFaults();
     long keyCount =
@@ -73,12 +74,43 @@ public final class MachineLog {
     return log.verification.keys() == keyCount ? log.verification : null;
   }
 
+  /** Adds the timing log of local replicas to {@code run}. Those of older builds write none. */
+  public static void readTimingLog(Path file, RunResult run) throws IOException {
+    if (Files.exists(file)) {
+      new MachineLog(run).addFile(file);
+    }
+  }
+
+  private void addFile(Path file) throws IOException {
+    machineName = null;
+    int firstEventIndex = run.timeline().events().size();
+    for (String line : Files.readAllLines(file)) {
+      try {
+        addLine(line);
+      } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+        throw new IOException(file + " is not a machine log: it has the line '" + line + "'", e);
+      }
+    }
+    List<ReplicaEvent> events = run.timeline().events();
+    for (ReplicaEvent event : events.subList(firstEventIndex, events.size())) {
+      if (machineName != null) {
+        run.usage().getTimings().setMachine(event.name(), machineName);
+      }
+    }
+  }
+
   private void addLine(String line) {
     String[] fields = line.split(" ", 3);
     long nanos = new BigDecimal(fields[0]).movePointRight(NANO_DIGITS).longValue();
     String[] arguments = fields[2].split(" ", fields[1].equals("cpu") ? 2 : -1);
     switch (fields[1]) {
-      case "cpu" -> addCpuSample(nanos, arguments[0], arguments[1]);
+      case "cpu" -> addSample(nanos, arguments[0], MachineCpu.parseTicks(arguments[1]));
+      case "sent" ->
+          addSample(
+              nanos, arguments[0], Map.of(Group.MACHINE_SENT_BYTES, Long.parseLong(arguments[1])));
+      case "stages" -> run.usage().getTimings().setStageNames(List.of(arguments));
+      case "write" -> run.usage().getTimings().addWrite(nanos, arguments);
+      case "process" -> run.usage().getTimings().addCounters(getSampledSecond(nanos), arguments);
       case "move" ->
           run.timeline()
               .moves()
@@ -95,16 +127,20 @@ public final class MachineLog {
   }
 
   /** A sample is taken just after a whole second, and covers the second before. */
-  private void addCpuSample(long nanos, String machine, String statLine) {
-    long second = (nanos - NANOS_PER_SECOND / 2) / NANOS_PER_SECOND;
-    MachineCpu.parseTicks(statLine)
-        .forEach(
-            (group, ticks) -> {
-              Long previous = previousTicks.put(List.of(machine, group), ticks);
-              if (previous != null) {
-                run.usage().addAmount(group, machine, second, ticks - previous);
-              }
-            });
+  private static long getSampledSecond(long nanos) {
+    return (nanos - NANOS_PER_SECOND / 2) / NANOS_PER_SECOND;
+  }
+
+  private void addSample(long nanos, String machine, Map<Group, Long> counters) {
+    machineName = machine;
+    long second = getSampledSecond(nanos);
+    counters.forEach(
+        (group, ticks) -> {
+          Long previous = previousTicks.put(List.of(machine, group), ticks);
+          if (previous != null) {
+            run.usage().addAmount(group, machine, second, ticks - previous);
+          }
+        });
   }
 
   private void addVerification(String[] counts) {

@@ -63,6 +63,8 @@ public final class Report {
     report.addWarnings();
     DeployReport.addFigures(run, report.root);
     MachineCpu.addFigures(run.usage(), run.period(), report.root);
+    GeneratorReport.addFigures(run, report.root);
+    PeriodReport.addFigures(run, report.root);
     report.addVerdict(verification, jobs);
     return report.root;
   }

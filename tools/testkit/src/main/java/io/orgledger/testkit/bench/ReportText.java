@@ -29,6 +29,7 @@ public final class ReportText {
   private ReportText() {}
 
   public static void printReport(JsonNode report, PrintWriter out) {
+    new TimingText(out).printSections(report);
     SECTIONS.forEach(section -> printFields(section, report.path(section), out));
     report
         .path("machine_roles")

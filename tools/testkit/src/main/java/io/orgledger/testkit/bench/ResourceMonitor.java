@@ -30,9 +30,9 @@ final class ResourceMonitor implements AutoCloseable {
   static final String REPLICA_CPU = "replicas";
   static final String STORE_CPU = "store";
   static final String GENERATOR_CPU = "generator";
+  static final String LOCAL_MACHINE = "all/localhost";
 
   private static final Logger LOG = LoggerFactory.getLogger(ResourceMonitor.class);
-  private static final String LOCAL_MACHINE = "all/localhost";
   private static final int SCRAPE_THREAD_COUNT = 16;
 
   /** A scrape is late after this fraction of the measured period, plus one second. */

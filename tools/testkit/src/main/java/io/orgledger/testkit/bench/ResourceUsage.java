@@ -23,13 +23,31 @@ public final class ResourceUsage {
     /** Clock ticks of all cores, by machine. Busy ticks include the stolen ones. */
     MACHINE_TOTAL,
     MACHINE_BUSY,
-    MACHINE_STEAL
+    MACHINE_STEAL,
+    MACHINE_USER,
+    MACHINE_SYSTEM,
+    MACHINE_INTERRUPTS,
+    MACHINE_IO_WAIT,
+    MACHINE_IDLE,
+    /** On the machine's busiest network interface. */
+    MACHINE_SENT_BYTES,
+    /** By partition: its writes, and the p99 of their latency and of its lag in milliseconds. */
+    GENERATOR_WRITES,
+    GENERATOR_P99,
+    GENERATOR_LAG
   }
 
   @JsonProperty
   private final Map<Group, Map<String, TreeMap<Long, Long>>> amounts = new TreeMap<>();
 
   @JsonProperty private final List<String> warnings = new ArrayList<>();
+
+  private final TimingRecords timings = new TimingRecords();
+
+  /** Returns the records of the logs that were read after the run. No result file has them. */
+  TimingRecords getTimings() {
+    return timings;
+  }
 
   /** Records why some amounts are unreliable. */
   synchronized void addWarning(String warning) {
@@ -66,13 +84,26 @@ public final class ResourceUsage {
     return copy;
   }
 
+  synchronized List<String> getNames(Group group) {
+    return List.copyOf(amounts.getOrDefault(group, Map.of()).keySet());
+  }
+
+  /** Returns the sum of {@code name} over the seconds {@code [startSecond, endSecond)}. */
+  synchronized long getSum(Group group, String name, long startSecond, long endSecond) {
+    TreeMap<Long, Long> seconds = amounts.getOrDefault(group, Map.of()).get(name);
+    long sum = 0;
+    if (seconds != null) {
+      for (long amount : seconds.subMap(startSecond, endSecond).values()) {
+        sum += amount;
+      }
+    }
+    return sum;
+  }
+
   /** Returns each name's sum over the seconds {@code [startSecond, endSecond)}. */
   synchronized Map<String, Long> getSums(Group group, long startSecond, long endSecond) {
     Map<String, Long> sums = new TreeMap<>();
-    for (var series : amounts.getOrDefault(group, Map.of()).entrySet()) {
-      var values = series.getValue().subMap(startSecond, endSecond).values();
-      sums.put(series.getKey(), values.stream().mapToLong(Long::longValue).sum());
-    }
+    getNames(group).forEach(name -> sums.put(name, getSum(group, name, startSecond, endSecond)));
     return sums;
   }
 }

@@ -84,7 +84,9 @@ public record RunResult(
 
   private static RunResult readFile(Path file) throws IOException {
     try {
-      return JSON.readValue(file.toFile(), RunResult.class);
+      RunResult part = JSON.readValue(file.toFile(), RunResult.class);
+      GeneratorReport.recordSeconds(part);
+      return part;
     } catch (JacksonException e) {
       throw new IOException(file + " is not a bench result file: " + e.getOriginalMessage(), e);
     }

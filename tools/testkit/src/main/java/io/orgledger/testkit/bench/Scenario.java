@@ -54,6 +54,11 @@ public enum Scenario {
     return this == ROLLING_RESTART || this == ROLLING_REPLACE;
   }
 
+  /** Returns whether the report needs the moves of keys, from the store's audit trail. */
+  public boolean needsAuditTrail() {
+    return isDeploy() || this == KILL || this == KILL_THIRD || this == PAUSE || this == POWER_LOSS;
+  }
+
   public boolean isZonal() {
     return this == ZONAL_OUTAGE || this == ZONAL_SLOW || this == ZONE_LOSS;
   }

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,6 +107,52 @@ final class DeployReportTest {
     assertThat(machine.path("busy_percent_by_second").toString()).startsWith("[100,80,null");
     assertThat(report.at("/machine_roles/store/max_busy_percent").asInt()).isEqualTo(90);
     assertThat(report.at("/warnings/0").asText()).contains("store/x", "90% busy");
+  }
+
+  @Test
+  void reportsEachPhaseUntilItsLastReplica() throws IOException {
+    JsonNode phases = createReport(DEPLOY + "1023.5 move 4 c b\n").path("phases");
+
+    assertThat(phases.valueStream().map(DeployReportTest::describePhase))
+        .containsExactly(
+            "first_start 3000 3000 c",
+            "start 3000 3000 a",
+            "join 3000 3000 a",
+            "drain 4000 5500 b",
+            "kill_at_20s 1000 3500 b");
+  }
+
+  @Test
+  void averagesStagesOfSameWritesAndNamesSlowReplica() throws IOException {
+    JsonNode period =
+        createReport(
+                """
+                990 start b
+                1000 stages forward key_wait segment_put
+                1001.1 write a a c org-1 198 1000 0 30000
+                1001.2 write a b c org-2 1 300000 0 20000
+                1001.3 write c b - org-3 1 100000 60000 40000
+                1002 process b uptime_ms=1000 cpu_ms=900 saved_writes=50
+                1001 cpu replica/x cpu 0 0 0 0 0 0 0 0
+                1002 cpu replica/x cpu 30 0 10 15 0 0 5 40
+                """)
+            .at("/periods/0");
+
+    assertThat(period.at("/stages_ms/typical/mean").asDouble()).isEqualTo(31);
+    assertThat(period.at("/stages_ms/slowest").toString().replace("\"", ""))
+        .isEqualTo("{writes:2,min:200.0,mean:260.0,forward:200.0,key_wait:30.0,segment_put:30.0}");
+    assertThat(period.at("/stages_ms/key_wait_typical/key_wait").asDouble()).isEqualTo(60);
+    assertThat(period.at("/slowest_by/holder").toString().replace("\"", ""))
+        .isEqualTo(
+            "[{name:b,percent:100,"
+                + "machine:{user:30.0,system:10.0,softirq:5.0,io_wait:0.0,steal:40.0,idle:15.0},"
+                + "process:{cpu_percent:90.0,saved_writes:50.0}}]");
+  }
+
+  private static String describePhase(JsonNode phase) {
+    return Stream.of("/name", "/p50_ms", "/max_ms", "/last/0/name")
+        .map(field -> phase.at(field).asText())
+        .collect(Collectors.joining(" "));
   }
 
   @Test
