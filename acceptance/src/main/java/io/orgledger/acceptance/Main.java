@@ -4,6 +4,7 @@ import io.orgledger.acceptance.Flags.UsageException;
 import io.orgledger.acceptance.check.Checker;
 import io.orgledger.acceptance.fault.FaultDriver;
 import io.orgledger.acceptance.fault.LocalCluster;
+import io.orgledger.acceptance.fault.Standby;
 import io.orgledger.acceptance.history.History;
 import io.orgledger.acceptance.history.Recorder;
 import io.orgledger.acceptance.soak.SoakReport;
@@ -33,6 +34,7 @@ public final class Main {
       Usage: java -jar acceptance.jar MODE --output-dir DIR [FLAG VALUE]...
         local   Starts processes, injects faults, records and checks.
                 [--replica-count 4] [--replica-flags 'FLAG FLAG...']
+                [--promotion planned|primary-loss, of a standby halfway through the faults]
         remote  Records and checks a running cluster. Faults must end within --seconds.
                 --replicas URL,URL... --store s3://BUCKET/PREFIX [--endpoint URL,URL...]
                 --provider-listen HOST:PORT
@@ -72,7 +74,7 @@ public final class Main {
         switch (arguments.get(0)) {
           case "local" ->
               recordLocalRun(
-                  parseRunFlags(rest, "--writers", "--replica-count", "--replica-flags"));
+                  parseRunFlags(rest, "--writers", "--replica-count", "--replica-flags", "--promotion"));
           case "remote" ->
               recordRemoteRun(
                   parseRunFlags(
@@ -106,6 +108,10 @@ public final class Main {
         Arrays.stream(flags.getText("--replica-flags", "").split(" "))
             .filter(flag -> !flag.isEmpty())
             .toList();
+    String promotion = flags.getText("--promotion", "");
+    if (!List.of("", "planned", "primary-loss").contains(promotion)) {
+      throw new UsageException("--promotion must be planned or primary-loss, got " + promotion);
+    }
     String secret = createWebhookSecret();
     try (Recorder recorder = settings.openRecorder();
         MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
@@ -115,10 +121,19 @@ public final class Main {
           cluster.startProcesses(replicaCount, /* isForFaults= */ true, provider.getPort(), secret);
       Session session = new Session(deployment, recorder, provider, settings.seed());
       session.startLoad(settings.writerCount());
-      new FaultDriver(cluster, session, recorder, settings.seed())
-          .injectFaults(settings.duration());
+      FaultDriver faults = new FaultDriver(cluster, session, recorder, settings.seed());
+      if (promotion.isEmpty()) {
+        faults.injectFaults(settings.duration());
+      } else {
+        Standby standby = new Standby(cluster, session);
+        faults.injectFaults(settings.duration().dividedBy(4));
+        standby.restartReplicator();
+        faults.injectFaults(settings.duration().dividedBy(4));
+        standby.promoteUnderLoad(promotion.equals("primary-loss"));
+        faults.injectFaults(settings.duration().dividedBy(2));
+      }
       session.stopLoadAndReadOwners();
-      cluster.killProcesses();
+      cluster.killReplicasAndStore();
       cluster.startStore();
       session.readFinalStore();
     }

@@ -49,6 +49,7 @@ record AnswerCheck(Findings findings) {
               "init to accept an existing cluster",
               call);
       case DRY_RUN_TRANSACTION, DRY_RUN_ERASE, READ_USAGE_SINCE -> checkRefusal(call);
+      case PROMOTE -> checkPromotion(call);
       case FSCK -> checkFsck(call);
       case UNREQUESTED_EXIT ->
           findings.checkThat(AVAILABILITY, false, "no unrequested exit of a process", call);
@@ -97,6 +98,21 @@ record AnswerCheck(Findings findings) {
   private static boolean isDocumentedError(Call call) {
     return CODES_BY_STATUS.getOrDefault(call.status(), List.of()).contains(call.getErrorCode())
         && call.response().path("status").asInt() == call.status();
+  }
+
+  private void checkPromotion(Call call) {
+    JsonNode response = call.response();
+    findings.checkEqual(
+        Guarantee.NO_LOST_WRITE,
+        "lossless",
+        call.request().target().equals("planned"),
+        response.path("lossless").asBoolean(),
+        call);
+    findings.checkThat(
+        AVAILABILITY,
+        response.path("old_processes_exited").asBoolean(),
+        "the replicator and the old primary's replicas to exit",
+        call);
   }
 
   private void checkFsck(Call call) {

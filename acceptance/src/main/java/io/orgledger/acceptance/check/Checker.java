@@ -6,8 +6,10 @@ import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Outcome;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Runs all checks, one organization at a time, and formats the report. */
 public final class Checker {
@@ -18,7 +20,10 @@ public final class Checker {
   private long roundCount;
   private long orgCount;
 
-  /** Checks all calls of one organization, or all calls that have none. */
+  /** The promotion without the primary, if the run has one. */
+  private @Nullable Call primaryLoss;
+
+  /** Checks all calls of one organization, or all calls that have none. Those come first. */
   public void checkGroup(List<Call> group) {
     List<Call> calls = group.stream().sorted(Comparator.comparingLong(Call::startMicros)).toList();
     AnswerCheck answerCheck = new AnswerCheck(findings);
@@ -30,6 +35,10 @@ public final class Checker {
     }
     checkClusterIds(calls);
     checkStreamCoverage(calls);
+    calls.stream()
+        .filter(call -> call.getKind() == Kind.PROMOTE)
+        .filter(call -> call.request().target().equals("primary-loss"))
+        .forEach(call -> primaryLoss = call);
     List<Call> orgCalls =
         calls.stream()
             .filter(call -> !call.request().org().isEmpty() || call.getKind() == Kind.WEBHOOK)
@@ -41,15 +50,22 @@ public final class Checker {
     orgCount++;
     long lastRound = calls.stream().mapToLong(Call::getRound).max().orElse(0);
     roundCount += lastRound;
+    InvoiceNumbers numbers = InvoiceNumbers.createWithoutGap(findings);
+    if (primaryLoss != null) {
+      var lossCheck = new PrimaryLossCheck(findings, primaryLoss, orgCalls);
+      orgCalls = lossCheck.checkCut();
+      numbers = lossCheck.createInvoiceNumbers();
+    }
+    var requestIds = new RequestIdCheck(findings, lastRound);
     if (orgCalls.stream().anyMatch(call -> call.getKind() == Kind.RESTORE)) {
-      new RestoreCheck(findings, new OrgHistory(orgCalls, List.of())).checkRestore();
+      new RestoreCheck(findings, requestIds, orgCalls).checkRestore();
       return;
     }
     OrgHistory history =
-        new OrgHistory(orgCalls, new RequestIdCheck(findings, lastRound).findSavedWrites(orgCalls));
+        new OrgHistory(orgCalls, requestIds.findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();
     new SubmissionCheck(findings, history).checkSubmissions();
-    new ReplayCheck(findings, history).replayHistory();
+    new ReplayCheck(findings, history, numbers).replayHistory();
     if (history.hasSettlements()) {
       new SettlementCheck(findings, history).checkSettlements();
     }
@@ -61,11 +77,12 @@ public final class Checker {
   private void checkClusterIds(List<Call> calls) {
     List<Call> inits =
         calls.stream().filter(call -> call.getKind() == Kind.INIT && call.status() == 200).toList();
+    Map<String, Call> firstByEndpoint = new HashMap<>();
     for (Call init : inits) {
       findings.checkEqual(
           Guarantee.STORE_INTEGRITY,
           "the output of init",
-          inits.get(0).response(),
+          firstByEndpoint.computeIfAbsent(init.request().target(), endpoint -> init).response(),
           init.response(),
           init);
     }
@@ -89,6 +106,10 @@ public final class Checker {
 
   /** Reports each guarantee that the history gave no occasion to check. Call it last. */
   public void checkCoverage() {
+    findings.checkThat(
+        Guarantee.COVERAGE,
+        primaryLoss == null || findings.getSituationCount(Situation.LOST_WITH_PRIMARY) > 0,
+        "the loss of the primary to lose a write");
     for (Guarantee guarantee : Guarantee.values()) {
       findings.checkThat(
           Guarantee.COVERAGE,

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 
 /** The invoices of one organization. */
 final class InvoiceModel {
@@ -51,13 +50,14 @@ final class InvoiceModel {
 
   private final Findings findings;
   private final UsageModel usage;
+  private final InvoiceNumbers numbers;
   private final Map<String, Call> firstAnswersByWebhookId = new HashMap<>();
   private final Map<String, Invoice> invoices = new HashMap<>();
-  private int lastNumber;
 
-  InvoiceModel(Findings findings, UsageModel usage, List<Call> webhooks) {
+  InvoiceModel(Findings findings, UsageModel usage, InvoiceNumbers numbers, List<Call> webhooks) {
     this.findings = findings;
     this.usage = usage;
+    this.numbers = numbers;
     for (Call webhook : webhooks) {
       if (webhook.status() == 200) {
         firstAnswersByWebhookId.putIfAbsent(webhook.request().requestId(), webhook);
@@ -91,7 +91,7 @@ final class InvoiceModel {
     invoices.put(id, invoice);
     JsonNode request = call.request().body();
     JsonNode actual = call.response();
-    findings.checkEqual(INVOICES, "number", ++lastNumber, actual.path("number").asInt(), call);
+    numbers.addInvoice(call);
     for (String name : List.of("id", "currency", "metadata")) {
       JsonNode expected =
           request.has(name) || !actual.has(name) ? request.path(name) : Json.newObject();
@@ -217,7 +217,7 @@ final class InvoiceModel {
     findings.checkEqual(
         INVOICES,
         "the listed numbers",
-        LongStream.range(0, expectedCount).mapToObj(index -> lastNumber - index).toList(),
+        numbers.listNewest(expectedCount),
         listing.stream().map(invoice -> invoice.path("number").asLong()).toList(),
         read);
   }

@@ -39,7 +39,7 @@ record OrderCheck(Findings findings, OrgHistory history) {
       long step = write.getVersion() - lastVersion;
       findings.checkThat(
           ONE_HISTORY,
-          step == 1 || (allowsGaps && step > 1),
+          step == 1 || (step > 1 && (allowsGaps || history.isRestoredVersion(write.getVersion() - 1))),
           "one write for each version",
           previous,
           write.call());

@@ -56,6 +56,11 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
     return calls.stream().filter(OrgHistory::isObservation).toList();
   }
 
+  /** Returns whether a restore reported {@code version}. Its failed attempts can precede it. */
+  boolean isRestoredVersion(long version) {
+    return listCalls(Kind.RESTORE).stream().anyMatch(call -> call.getVersion() == version && call.status() == 200);
+  }
+
   boolean hasSettlements() {
     return calls.stream().anyMatch(call -> call.getKind() == Kind.SETTLE);
   }

@@ -18,11 +18,11 @@ final class ReplayCheck {
   private final EntryModel entries;
   private final boolean hasInvoiceJob;
 
-  ReplayCheck(Findings findings, OrgHistory history) {
+  ReplayCheck(Findings findings, OrgHistory history, InvoiceNumbers numbers) {
     this.history = history;
     List<Call> jobs = history.listWrites(Kind.PUT_JOB);
     usage = new UsageModel(findings, jobs.stream().map(job -> job.request().target()).toList());
-    invoices = new InvoiceModel(findings, usage, history.listCalls(Kind.WEBHOOK));
+    invoices = new InvoiceModel(findings, usage, numbers, history.listCalls(Kind.WEBHOOK));
     entries = new EntryModel(findings);
     hasInvoiceJob = jobs.stream().anyMatch(job -> JobCheck.getActionType(job).equals("invoice"));
   }

@@ -4,17 +4,23 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
+import io.orgledger.acceptance.history.Outcome;
+import io.orgledger.acceptance.history.Phase;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Checks an organization that gets events, is restored to an earlier read, and then gets all its
- * events again. The other checks do not apply, since its undone events are saved twice.
+ * events again. An undone event counts as two writes: one before the restore, and one after it.
  */
-record RestoreCheck(Findings findings, OrgHistory history) {
+record RestoreCheck(Findings findings, RequestIdCheck requestIds, List<Call> calls) {
   void checkRestore() {
-    List<Call> reads = listSuccesses(Kind.READ_USAGE);
+    List<Call> reads = listSuccesses(Kind.READ_USAGE).stream().filter(read -> read.phase() != Phase.FINAL).toList();
     List<Call> pastReads = listSuccesses(Kind.PAST_USAGE);
     List<Call> listings = listSuccesses(Kind.LIST_EVENTS);
     boolean isComplete =
@@ -23,7 +29,7 @@ record RestoreCheck(Findings findings, OrgHistory history) {
             && pastReads.size() == 1
             && listings.size() == 1;
     findings.countSituation(Situation.RESTORE, isComplete);
-    Call lastRestore = history.listCalls(Kind.RESTORE).stream().reduce((a, b) -> b).orElseThrow();
+    Call lastRestore = listCalls(Kind.RESTORE).stream().reduce((a, b) -> b).orElseThrow();
     if (!findings.checkThat(
         Guarantee.AVAILABILITY, isComplete, "a restore and its reads to succeed", lastRestore)) {
       return;
@@ -35,12 +41,11 @@ record RestoreCheck(Findings findings, OrgHistory history) {
         pastReads.get(0).response().path("meters"),
         pastReads.get(0));
     Map<String, JsonNode> eventsById = new TreeMap<>();
-    history
-        .listCalls(Kind.EVENT)
+    listCalls(Kind.EVENT)
         .forEach(call -> eventsById.put(call.request().requestId(), call.request().body()));
     var usage = new UsageModel(findings, List.of());
     eventsById.values().forEach(usage::addEvent);
-    usage.checkRead(reads.get(1));
+    listSuccesses(Kind.READ_USAGE).stream().skip(1).forEach(usage::checkRead);
     findings.checkEqual(
         Guarantee.APPLIED_ONCE,
         "the listed events",
@@ -50,9 +55,41 @@ record RestoreCheck(Findings findings, OrgHistory history) {
             .sorted()
             .toList(),
         listings.get(0));
+    new OrderCheck(findings, new OrgHistory(calls, findSavedWrites(lastRestore))).checkOrder();
+  }
+
+  private List<SavedWrite> findSavedWrites(Call restore) {
+    long targetVersion = Long.parseLong(restore.request().target());
+    Set<String> keptIds =
+        listCalls(Kind.EVENT).stream()
+            .filter(call -> call.isSavedAnswer() && call.getVersion() <= targetVersion)
+            .filter(call -> call.startMicros() < restore.startMicros())
+            .map(call -> call.request().requestId())
+            .collect(Collectors.toSet());
+    List<Call> firstAttempts = new ArrayList<>();
+    List<Call> resentAttempts = new ArrayList<>();
+    for (Call call : listCalls(Kind.EVENT)) {
+      boolean isKept = keptIds.contains(call.request().requestId());
+      boolean isEarly = call.startMicros() < restore.startMicros();
+      if (isKept || isEarly) {
+        firstAttempts.add(call);
+      }
+      // An attempt without an answer can still arrive after the restore has undone its id.
+      if (!isKept && (!isEarly || call.getOutcome() == Outcome.UNKNOWN)) {
+        resentAttempts.add(call);
+      }
+    }
+    List<SavedWrite> writes = new ArrayList<>(requestIds.findSavedWrites(firstAttempts));
+    writes.addAll(requestIds.findSavedWrites(resentAttempts));
+    writes.sort(Comparator.comparingLong(SavedWrite::getVersion));
+    return writes;
+  }
+
+  private List<Call> listCalls(Kind kind) {
+    return calls.stream().filter(call -> call.getKind() == kind).toList();
   }
 
   private List<Call> listSuccesses(Kind kind) {
-    return history.listCalls(kind).stream().filter(call -> call.status() == 200).toList();
+    return listCalls(kind).stream().filter(call -> call.status() == 200).toList();
   }
 }

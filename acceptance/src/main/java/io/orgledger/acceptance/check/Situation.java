@@ -28,6 +28,7 @@ enum Situation {
   SCAN_AFTER_COMPLETION("Bucket scans right after a reported completion, during the load"),
   PAST_READ("Reads of a past version"),
   RESTORE("Restores whose events were sent again"),
+  LOST_WITH_PRIMARY("Answers to writes after the cut of a promotion without the primary"),
   STREAM_WRITER_FAULT("Local faults whose target was a stream writer");
 
   private final String description;

@@ -44,6 +44,7 @@ public final class FaultDriver {
   private final Session session;
   private final Recorder recorder;
   private final Random random;
+  private final List<Fault> queue = new ArrayList<>();
 
   /** Separate from {@code random}, so that the faults of a seed do not depend on their targets. */
   private final Random streamRandom;
@@ -59,7 +60,6 @@ public final class FaultDriver {
   /** Returns when {@code duration} has passed and the last fault is undone. */
   public void injectFaults(Duration duration) {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
-    List<Fault> queue = new ArrayList<>();
     while (System.nanoTime() - deadlineNanos < 0) {
       Tasks.sleepMillis(random.nextInt(1000, 5000));
       if (queue.isEmpty()) {
@@ -157,11 +157,11 @@ public final class FaultDriver {
         first.process().startProcess();
       }
       case KILL_STORE -> {
-        cluster.getStore().killProcess();
+        cluster.getStore().process().killProcess();
         hold.run();
         cluster.startStore();
       }
-      case PAUSE_STORE -> runWhilePaused(cluster.getStore(), hold);
+      case PAUSE_STORE -> runWhilePaused(cluster.getStore().process(), hold);
       case LOSE_PUT_RESPONSES_AND_KILL -> {
         for (String action : List.of("DROP_RESPONSE", "ERROR_AFTER_APPLY", "CONFLICT")) {
           cluster.sendFaultRequest(

@@ -32,7 +32,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
   private static final String API_TOKEN = "acceptance-token";
   private static final String ADMIN_TOKEN = "acceptance-admin-token";
-  private static final String STORE_URL = "s3://acceptance";
+  static final String STORE_URL = "s3://acceptance";
   private static final Map<String, String> ENVIRONMENT =
       Map.of(
           "AWS_ACCESS_KEY_ID", "acceptance",
@@ -54,13 +54,14 @@ public final class LocalCluster implements AutoCloseable {
 
   record Replica(String name, URI url, ManagedProcess process) {}
 
+  record Store(int port, ManagedProcess process) {}
+
   private final String launcher;
   private final List<String> replicaFlags;
   private final Path directory;
   private final Recorder recorder;
 
-  private final int storePort;
-  private final ManagedProcess store;
+  private final List<ManagedProcess> processes = new CopyOnWriteArrayList<>();
   private final List<Replica> replicas = new CopyOnWriteArrayList<>();
   private final List<String> unrequestedExits = new CopyOnWriteArrayList<>();
   private final LinkProxies links = new LinkProxies();
@@ -70,24 +71,30 @@ public final class LocalCluster implements AutoCloseable {
           .proxy(HttpClient.Builder.NO_PROXY)
           .build();
   private volatile boolean restartsOnExit;
+  private Store store;
+  private boolean isForFaults;
+  private int providerPort;
+  private String webhookSecret = "";
 
   public LocalCluster(String launcher, List<String> replicaFlags, Path directory, Recorder recorder)
       throws IOException {
-    storePort = FreePorts.findPort();
     this.launcher = launcher;
     this.replicaFlags = List.copyOf(replicaFlags);
     this.directory = directory;
     this.recorder = recorder;
-    store =
-        newProcess(
+    store = newStore("store");
+  }
+
+  Store newStore(String name) throws IOException {
+    int port = FreePorts.findPort();
+    List<String> arguments =
+        List.of(
             "store",
-            List.of(
-                "store",
-                "--listen=" + HOST + ":" + storePort,
-                "--data-dir=" + directory.resolve("store"),
-                "--bucket=acceptance",
-                "--latency=s3-standard"),
-            Map.of());
+            "--listen=" + HOST + ":" + port,
+            "--data-dir=" + directory.resolve(name),
+            "--bucket=acceptance",
+            "--latency=s3-standard");
+    return new Store(port, newProcess(name, arguments, Map.of()));
   }
 
   /**
@@ -97,69 +104,93 @@ public final class LocalCluster implements AutoCloseable {
   public Deployment startProcesses(
       int replicaCount, boolean isForFaults, int providerPort, String webhookSecret)
       throws IOException {
+    this.isForFaults = isForFaults;
+    this.providerPort = providerPort;
+    this.webhookSecret = webhookSecret;
     startStore();
     for (int index = 0; index < replicaCount; index++) {
-      String name = "replica-" + index;
-      int peerPort = FreePorts.findPort();
-      String httpAddress = HOST + ":" + FreePorts.findPort();
-      int advertisedPort = isForFaults ? FreePorts.findPort() : peerPort;
-      int storeProxyPort = isForFaults ? FreePorts.findPort() : storePort;
-      if (isForFaults) {
-        links.openPeerProxy(name, advertisedPort, peerPort);
-        links.openStoreProxy(name, storeProxyPort, storePort);
-      }
-      List<String> arguments =
-          new ArrayList<>(
-              List.of(
-                  "replica",
-                  "--name=" + name,
-                  "--listen=" + HOST + ":" + peerPort,
-                  "--advertise=" + HOST + ":" + advertisedPort,
-                  "--http=" + httpAddress,
-                  "--store=" + STORE_URL,
-                  "--endpoint=" + formatEndpoint(storeProxyPort),
-                  "--webhook-url=http://" + HOST + ":" + providerPort + "/"));
-      if (isForFaults) {
-        arguments.add("--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS);
-      }
-      arguments.addAll(replicaFlags);
-
-      ManagedProcess process =
-          newProcess(
-              name,
-              arguments,
-              Map.of(
-                  "ORGLEDGER_API_TOKEN",
-                  API_TOKEN,
-                  "ORGLEDGER_ADMIN_TOKEN",
-                  ADMIN_TOKEN,
-                  "ORGLEDGER_WEBHOOK_SECRET",
-                  webhookSecret));
-      replicas.add(new Replica(name, URI.create("http://" + httpAddress), process));
-      process.startProcess();
+      startReplica("replica-" + index, URI.create(formatEndpoint(FreePorts.findPort())));
     }
+    return describeDeployment(store);
+  }
+
+  /** Kills the replicas and the store, and starts replicas of {@code newStore} at the same URLs. */
+  void moveToStore(Store newStore, String namePrefix) throws IOException {
+    killReplicasAndStore();
+    store = newStore;
+    List<Replica> oldReplicas = List.copyOf(replicas);
+    replicas.clear();
+    for (Replica replica : oldReplicas) {
+      startReplica(namePrefix + replica.name(), replica.url());
+    }
+  }
+
+  private void startReplica(String name, URI url) throws IOException {
+    int peerPort = FreePorts.findPort();
+    int advertisedPort = isForFaults ? FreePorts.findPort() : peerPort;
+    int storeProxyPort = isForFaults ? FreePorts.findPort() : store.port();
+    if (isForFaults) {
+      links.openPeerProxy(name, advertisedPort, peerPort);
+      links.openStoreProxy(name, storeProxyPort, store.port());
+    }
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "replica",
+                "--name=" + name,
+                "--listen=" + HOST + ":" + peerPort,
+                "--advertise=" + HOST + ":" + advertisedPort,
+                "--http=" + url.getAuthority(),
+                "--store=" + STORE_URL,
+                "--endpoint=" + formatEndpoint(storeProxyPort),
+                "--webhook-url=http://" + HOST + ":" + providerPort + "/"));
+    if (isForFaults) {
+      arguments.add("--checkpoint-period=" + CHECKPOINT_PERIOD_SECONDS);
+    }
+    arguments.addAll(replicaFlags);
+
+    ManagedProcess process =
+        newProcess(
+            name,
+            arguments,
+            Map.of(
+                "ORGLEDGER_API_TOKEN",
+                API_TOKEN,
+                "ORGLEDGER_ADMIN_TOKEN",
+                ADMIN_TOKEN,
+                "ORGLEDGER_WEBHOOK_SECRET",
+                webhookSecret));
+    replicas.add(new Replica(name, url, process));
+    process.startProcess();
+  }
+
+  Deployment describeDeployment(Store target) {
     return new Deployment(
         replicas.stream().map(Replica::url).toList(),
         API_TOKEN,
         ADMIN_TOKEN,
         launcher,
         STORE_URL,
-        formatEndpoint(storePort),
+        formatEndpoint(target.port()),
         ENVIRONMENT);
   }
 
   /** Returns once the emulator accepts connections. */
   public void startStore() {
-    store.startProcess();
-    if (!Tasks.waitUntil(() -> isListening(storePort), START_TIMEOUT)) {
+    startStore(store);
+  }
+
+  void startStore(Store target) {
+    target.process().startProcess();
+    if (!Tasks.waitUntil(() -> isListening(target.port()), START_TIMEOUT)) {
       throw new IllegalStateException("the emulator did not start; see its log in " + directory);
     }
   }
 
-  public void killProcesses() {
+  public void killReplicasAndStore() {
     restartsOnExit = false;
     replicas.forEach(replica -> replica.process().killProcess());
-    store.killProcess();
+    store.process().killProcess();
   }
 
   public int getReplicaCount() {
@@ -190,7 +221,7 @@ public final class LocalCluster implements AutoCloseable {
     return links;
   }
 
-  ManagedProcess getStore() {
+  Store getStore() {
     return store;
   }
 
@@ -216,7 +247,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends a request to the emulator's list of fault rules. */
   void sendFaultRequest(String method, String body) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(formatEndpoint(storePort) + "/_admin/faults"))
+        HttpRequest.newBuilder(URI.create(formatEndpoint(store.port()) + "/_admin/faults"))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     var response = adminClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
@@ -225,21 +256,23 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static String formatEndpoint(int port) {
+  static String formatEndpoint(int port) {
     return "http://" + HOST + ":" + port;
   }
 
-  private ManagedProcess newProcess(
+  ManagedProcess newProcess(
       String name, List<String> arguments, Map<String, String> secrets) {
     List<String> command = new ArrayList<>(List.of(launcher));
     command.addAll(arguments);
     Map<String, String> environment = new HashMap<>(ENVIRONMENT);
     environment.putAll(secrets);
-    return new ManagedProcess(
+    var process = new ManagedProcess(
         ChildProcess.newBuilder(command, environment),
         directory.resolve(name + ".log"),
         handle -> links.setProcess(name, handle),
         exitCode -> recordExit(name, exitCode));
+    processes.add(process);
+    return process;
   }
 
   private void recordExit(String name, int exitCode) {
@@ -266,7 +299,8 @@ public final class LocalCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    killProcesses();
+    killReplicasAndStore();
+    processes.forEach(ManagedProcess::killProcess);
     links.close();
   }
 }

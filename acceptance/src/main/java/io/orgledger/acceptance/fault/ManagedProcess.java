@@ -18,6 +18,7 @@ final class ManagedProcess {
   private final Consumer<ProcessHandle> onStart;
   private final IntConsumer onUnrequestedExit;
   private volatile @Nullable ChildProcess process;
+  private volatile boolean isExitExpected;
 
   /** Completes after the exit of {@code process} and any call of {@code onUnrequestedExit}. */
   private volatile CompletableFuture<?> exit = CompletableFuture.completedFuture(null);
@@ -48,12 +49,25 @@ final class ManagedProcess {
             .getExitCode()
             .thenAccept(
                 exitCode -> {
-                  if (!started.isStopRequested()) {
+                  if (!started.isStopRequested() && !isExitExpected) {
                     onUnrequestedExit.accept(exitCode);
                   }
                 });
     process = started;
     onStart.accept(started.getHandle());
+  }
+
+  /** From now on, no exit counts as unrequested. */
+  void expectExit() {
+    isExitExpected = true;
+  }
+
+  boolean hasExited() {
+    return exit.isDone();
+  }
+
+  Path getLogFile() {
+    return logFile;
   }
 
   /** Sends SIGKILL, and waits for the exit. */

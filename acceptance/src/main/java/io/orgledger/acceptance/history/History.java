@@ -33,8 +33,8 @@ public final class History {
   private History() {}
 
   /**
-   * Passes the calls of each organization to {@code consumer}, and those without one as a further
-   * group. Only one group is parsed at a time, since trees take five times the memory of text.
+   * Passes the calls without an organization to {@code consumer}, and then those of each
+   * organization. Only one group is parsed at a time, since trees take five times the memory of text.
    */
   public static void readGroups(Path file, Consumer<List<Call>> consumer) throws IOException {
     Map<String, List<String>> linesByOrg = new TreeMap<>();

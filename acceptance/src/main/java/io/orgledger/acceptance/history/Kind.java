@@ -49,7 +49,12 @@ public enum Kind {
   LISTED_ORG,
   /** {@code orgledger restore}. The target is a version. */
   RESTORE,
-  /** {@code orgledger init}. */
+  /**
+   * {@code orgledger promote}, with the target {@code planned} or {@code primary-loss}. The response
+   * also has the {@code versions} of the promoted store, and {@code old_processes_exited}.
+   */
+  PROMOTE,
+  /** {@code orgledger init}. The target is the store's endpoint. */
   INIT,
   /** A search of the bucket. The response lists the objects that have the target as a marker. */
   BUCKET_SCAN,

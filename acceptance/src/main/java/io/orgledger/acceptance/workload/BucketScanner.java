@@ -46,7 +46,11 @@ final class BucketScanner {
   /** ETags of the objects that were read and have no marker. */
   private final Set<String> unmarkedEtags = ConcurrentHashMap.newKeySet();
 
-  BucketScanner(Deployment deployment) {
+  BucketScanner(List<Deployment> deployments) {
+    deployments.forEach(this::addShards);
+  }
+
+  private void addShards(Deployment deployment) {
     List<String> stores = List.of(deployment.store().split(","));
     List<String> endpoints = List.of(deployment.endpoint().split(","));
     for (int index = 0; index < Math.max(stores.size(), endpoints.size()); index++) {

@@ -23,12 +23,12 @@ final class ErasureObserver {
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
 
   private final RetryingClient client;
-  private final BucketScanner scanner;
   private final Recorder recorder;
   private final Map<String, String> markersByOrg = new ConcurrentHashMap<>();
   private final Set<String> erasedOrgs = ConcurrentHashMap.newKeySet();
   private final Set<String> polledOrgs = ConcurrentHashMap.newKeySet();
   private final Set<String> unscannedOrgs = ConcurrentHashMap.newKeySet();
+  private volatile BucketScanner scanner;
 
   private record Scan(long startMicros, Map<String, List<JsonNode>> objectsByMarker) {}
 
@@ -36,6 +36,10 @@ final class ErasureObserver {
     this.client = client;
     this.scanner = scanner;
     this.recorder = recorder;
+  }
+
+  void setScanner(BucketScanner newScanner) {
+    scanner = newScanner;
   }
 
   void addMarker(String org, String marker) {

@@ -17,6 +17,7 @@ final class Organizations {
   private final List<String> active = listNames("/active ", ACTIVE_COUNT);
   private final List<String> dormant = listNames("/休眠 ", DORMANT_COUNT);
   private final Set<String> scenarioOrgs = ConcurrentHashMap.newKeySet();
+  private final Set<String> restoredOrgs = ConcurrentHashMap.newKeySet();
   private final AtomicInteger nextIndex = new AtomicInteger();
 
   /** These get the load. Their names are ASCII, so that any locale can pass them to a process. */
@@ -32,6 +33,10 @@ final class Organizations {
   /** These get one short sequence of writes, such as jobs, and no traffic afterwards. */
   Set<String> getScenarioOrgs() {
     return scenarioOrgs;
+  }
+
+  Set<String> getRestoredOrgs() {
+    return restoredOrgs;
   }
 
   Set<String> collectAll() {

@@ -15,6 +15,7 @@ record Restores(RetryingClient client, Organizations organizations, StoreCommand
 
   void runScenario(Random random) {
     String org = organizations.createName();
+    organizations.getRestoredOrgs().add(org);
     var factory = new RequestFactory(random);
     List<Request> events = Stream.generate(() -> factory.newEvent(org)).limit(EVENT_COUNT).toList();
     events.subList(0, EVENT_COUNT / 2).forEach(client::sendUntilAnswered);

@@ -19,6 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 
 /**
  * The steps of one run, to be called in the order of their declaration. A wait that times out does
@@ -53,6 +56,10 @@ public final class Session {
   private final StoreCommands store;
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
   private final List<String> probedOrgs = new ArrayList<>();
+
+  /** Each step of a scenario or store command holds the read lock. */
+  private final ReadWriteLock scenarioLock = new ReentrantReadWriteLock(/* fair= */ true);
+
   private volatile boolean isLoadRunning;
 
   public Session(Deployment deployment, Recorder recorder, MockProvider provider, long seed) {
@@ -65,7 +72,7 @@ public final class Session {
     jobs = new JobScheduler(retryingClient, organizations);
     jobScenarios = new JobScenarios(retryingClient, organizations);
     settlements = new Settlements(retryingClient, organizations, provider);
-    erasureObserver = new ErasureObserver(retryingClient, new BucketScanner(deployment), recorder);
+    erasureObserver = new ErasureObserver(retryingClient, new BucketScanner(List.of(deployment)), recorder);
     erasures = new Erasures(retryingClient, organizations, erasureObserver);
     store = new StoreCommands(deployment, recorder);
   }
@@ -92,19 +99,19 @@ public final class Session {
     }
     for (int index = 0; index < JOB_THREAD_COUNT; index++) {
       Random jobRandom = new Random(random.nextLong());
-      startLoop(() -> jobs.scheduleJobs(jobRandom), 300);
+      startScenarioLoop(() -> jobs.scheduleJobs(jobRandom), 300);
     }
     startScenarios();
     Random storeRandom = new Random(random.nextLong());
-    startLoop(() -> readRandomStoreObject(storeRandom), 0);
+    startScenarioLoop(() -> readRandomStoreObject(storeRandom), 0);
     // A listing needs no start of a JVM, so its intervals are much shorter than those of a command.
     FleetListings listings = new FleetListings(retryingClient, recorder, () -> isLoadRunning);
-    startLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
-    startLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
-    startLoop(() -> settlements.collectAndSettle(ThreadLocalRandom.current()), 0);
+    startScenarioLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
+    startScenarioLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
+    startScenarioLoop(() -> settlements.collectAndSettle(ThreadLocalRandom.current()), 0);
     var restores = new Restores(retryingClient, organizations, store);
     Random restoreRandom = new Random(random.nextLong());
-    startLoop(() -> restores.runScenario(restoreRandom), 4000);
+    startScenarioLoop(() -> restores.runScenario(restoreRandom), 4000);
     printProgress("load started");
   }
 
@@ -118,16 +125,39 @@ public final class Session {
     AtomicInteger scenarioIndex = new AtomicInteger();
     for (int index = 0; index < SCENARIO_THREAD_COUNT; index++) {
       Random jobRandom = new Random(random.nextLong());
-      startLoop(() -> jobScenarios.runScenario(scenarioIndex.getAndIncrement(), jobRandom), 300);
+      startScenarioLoop(() -> jobScenarios.runScenario(scenarioIndex.getAndIncrement(), jobRandom), 300);
       Random erasureRandom = new Random(random.nextLong());
-      startLoop(() -> erasures.writeAndErase(erasureRandom), 100);
+      startScenarioLoop(() -> erasures.writeAndErase(erasureRandom), 100);
     }
-    startLoop(erasureObserver::scanForCompletedErasures, 100);
+    startScenarioLoop(erasureObserver::scanForCompletedErasures, 100);
   }
 
   /** Returns the name of the organization's holder, which has just begun its erasure. */
   public String eraseNewOrg() {
     return erasures.eraseNewOrg(random);
+  }
+
+  /** Returns when only the writers, readers and debits still run. */
+  public void suspendScenarios() {
+    scenarioLock.writeLock().lock();
+  }
+
+  /** Makes erasures' scans search the stores of both clusters. */
+  public void addStandby(Deployment standby) {
+    erasureObserver.setScanner(new BucketScanner(List.of(deployment, standby)));
+  }
+
+  /** Call it while the scenarios are suspended. */
+  public void promoteStandby(
+      Deployment promoted, boolean isPrimaryLost, BooleanSupplier waitForOldProcesses) {
+    store.runPromote(promoted, isPrimaryLost, waitForOldProcesses);
+    erasureObserver.setScanner(new BucketScanner(List.of(promoted)));
+  }
+
+  public void resumeScenarios() {
+    waitForReadiness();
+    printProgress("the promoted cluster is ready");
+    scenarioLock.writeLock().unlock();
   }
 
   /** Tests the 10 s bound, and reads every organization. All faults must have ended. */
@@ -214,6 +244,7 @@ public final class Session {
     Tasks.runInParallel(
         organizations.getActive().subList(0, PAST_READ_ORG_COUNT), this::readPastState);
     probedOrgs.addAll(organizations.getScenarioOrgs());
+    probedOrgs.addAll(organizations.getRestoredOrgs());
     Tasks.runInParallel(probedOrgs, org -> readOrg(Kind.READ_USAGE, org));
   }
 
@@ -245,6 +276,19 @@ public final class Session {
                 Tasks.sleepMillis(delayMillis);
               }
             }));
+  }
+
+  private void startScenarioLoop(Runnable step, long delayMillis) {
+    startLoop(
+        () -> {
+          scenarioLock.readLock().lock();
+          try {
+            step.run();
+          } finally {
+            scenarioLock.readLock().unlock();
+          }
+        },
+        delayMillis);
   }
 
   private void readRandomStoreObject(Random storeRandom) {

@@ -1,6 +1,7 @@
 package io.orgledger.acceptance.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orgledger.acceptance.history.Call;
 import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,8 +26,8 @@ import java.util.stream.Stream;
 final class StoreCommands {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  private final Deployment deployment;
   private final Recorder recorder;
+  private volatile Deployment deployment;
 
   StoreCommands(Deployment deployment, Recorder recorder) {
     this.deployment = deployment;
@@ -51,7 +53,7 @@ final class StoreCommands {
 
   /** The cluster exists, so this must change nothing and print its id. */
   void runInit() {
-    recordCommand(Request.ofRead(Kind.INIT, ""), "init");
+    recordCommand(Request.ofRead(Kind.INIT, "", deployment.endpoint()), "init");
   }
 
   /** Also deletes garbage, which must be safe beside live replicas. */
@@ -59,32 +61,62 @@ final class StoreCommands {
     recordCommand(Request.ofRead(Kind.FSCK, ""), "fsck", "--json", "--collect");
   }
 
+  /** Promotes the store of {@code promoted}, which all further commands use. */
+  void runPromote(Deployment promoted, boolean isPrimaryLost, BooleanSupplier waitForOldProcesses) {
+    deployment = promoted;
+    long startMicros = recorder.getTimeMicros();
+    Output output =
+        isPrimaryLost
+            ? runCommand("promote", "--json")
+            : runCommand("promote", "--json", "--require-primary");
+    Export export = exportStore();
+    if (!output.succeeded() || !export.output().succeeded()) {
+      throw new IllegalStateException(
+          "promote or the following export failed: " + output.stderr() + export.output().stderr());
+    }
+    ObjectNode response =
+        Json.newObject(
+            "old_processes_exited", waitForOldProcesses.getAsBoolean(), "versions", export.versions());
+    recorder.recordCall(
+        Request.ofRead(Kind.PROMOTE, "", isPrimaryLost ? "primary-loss" : "planned"),
+        startMicros,
+        200,
+        ((ObjectNode) Json.parseText(output.stdout())).setAll(response));
+  }
+
   /** Records the exported version of each of {@code orgs}, or 0 if the export lacks it. */
   void runExport(List<String> orgs) {
+    long startMicros = recorder.getTimeMicros();
+    Export export = exportStore();
+    if (export.output().succeeded()) {
+      for (String org : orgs) {
+        JsonNode response = Json.newObject("version", export.versions().getOrDefault(org, 0L));
+        recorder.recordCall(Request.ofRead(Kind.EXPORT, org), startMicros, 200, response);
+      }
+    } else {
+      recorder.recordCall(
+          Request.ofRead(Kind.EXPORT, ""),
+          startMicros,
+          Call.NO_RESPONSE,
+          Json.parseText(export.output().stderr()));
+    }
+  }
+
+  private record Export(Output output, Map<String, Long> versions) {}
+
+  private Export exportStore() {
     try {
       Path directory = Files.createTempDirectory("acceptance");
       Path file = directory.resolve("export.jsonl");
-      long startMicros = recorder.getTimeMicros();
       Output output = runCommand("export", file.toString());
-      if (output.succeeded()) {
-        Map<String, Long> versions = readVersions(file);
-        for (String org : orgs) {
-          JsonNode response = Json.newObject("version", versions.getOrDefault(org, 0L));
-          recorder.recordCall(Request.ofRead(Kind.EXPORT, org), startMicros, 200, response);
-        }
-      } else {
-        recorder.recordCall(
-            Request.ofRead(Kind.EXPORT, ""),
-            startMicros,
-            Call.NO_RESPONSE,
-            Json.parseText(output.stderr()));
-      }
+      Map<String, Long> versions = output.succeeded() ? readVersions(file) : Map.of();
       try (Stream<Path> files = Files.list(directory)) {
         for (Path outputFile : files.toList()) {
           Files.delete(outputFile);
         }
       }
       Files.delete(directory);
+      return new Export(output, versions);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the export", e);
     }

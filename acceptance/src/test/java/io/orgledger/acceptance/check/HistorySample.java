@@ -35,12 +35,15 @@ final class HistorySample {
         Request.ofRead(Kind.PAST_USAGE, "restored", "3"),
         200,
         formatMeters(1) + formatPosition(1, 3));
+    history.addEvent("kept retry", "e1", 1, TIME, "'status':'duplicate'," + formatPosition(1, 1));
     addEvent(history, "resent event", "e2", 2, formatPosition(1, 4));
     history.addRead("resent usage", Kind.READ_USAGE, formatMeters(3) + formatPosition(1, 4));
     history.addRead(
         "resent events",
         Kind.LIST_EVENTS,
         "'events':[{'id':'e1'},{'id':'e2'}]," + formatPosition(1, 4));
+    history.setPhase(Phase.FINAL);
+    history.addRead("last restored usage", Kind.READ_USAGE, formatMeters(3) + formatPosition(1, 4));
   }
 
   private static void addEvent(

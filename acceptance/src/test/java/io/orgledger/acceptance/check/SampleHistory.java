@@ -28,6 +28,7 @@ import io.orgledger.acceptance.history.Kind;
 import io.orgledger.acceptance.history.Phase;
 import io.orgledger.acceptance.history.Request;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -270,6 +271,17 @@ final class SampleHistory {
     Request old = step.request;
     step.request = new Request(old.kind(), old.org(), target, old.requestId(), old.body());
     return this;
+  }
+
+  SampleHistory removeAllSteps() {
+    steps.clear();
+    return this;
+  }
+
+  /** Returns a time between the start and the end of the step {@code label}. */
+  Instant getTimeOf(String label) {
+    long micros = START_MICROS + 10L * steps.indexOf(findStep(label)) + 2;
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 
   SampleHistory removeStep(String label) {

@@ -6,6 +6,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,19 @@ public final class LinkProxies implements AutoCloseable {
   /** Forwards the connections of the replica {@code name} to the store. */
   public TcpProxy openStoreProxy(String name, int port, int storePort) throws IOException {
     return openProxy(name, /* isToStore= */ true, port, storePort);
+  }
+
+  /** Forwards a link that is never cut, and adds {@code roundTrip} to each exchange on it. */
+  public TcpProxy openDelayProxy(int port, int targetPort, Duration roundTrip) throws IOException {
+    return new TcpProxy(
+        eventLoops,
+        port,
+        targetPort,
+        /* isToPeer= */ false,
+        connection -> {
+          connection.setDelay(roundTrip.dividedBy(2));
+          connection.setBlocked(false);
+        });
   }
 
   /** Sets the process whose connections to peer proxies come from the replica {@code name}. */

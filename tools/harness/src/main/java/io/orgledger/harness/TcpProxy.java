@@ -16,6 +16,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -95,12 +96,18 @@ public final class TcpProxy implements AutoCloseable {
     private final MessageFilter replyFilter;
     private @Nullable MessageFilter requestFilter;
     private boolean areRequestsHeld;
+    private long delayNanos;
 
     private Connection(Channel inbound) {
       this.inbound = inbound;
       replyFilter = new MessageFilter(inbound, format, /* isFromInitiator= */ false);
       sourcePort = ((InetSocketAddress) inbound.remoteAddress()).getPort();
       proxyPort = ((InetSocketAddress) inbound.localAddress()).getPort();
+    }
+
+    /** Delays the data of each direction. Call it only from {@code onAccept}. */
+    void setDelay(Duration delay) {
+      delayNanos = delay.toNanos();
     }
 
     /** Callable from any thread. */
@@ -178,7 +185,7 @@ public final class TcpProxy implements AutoCloseable {
 
       @Override
       public void channelRead(ChannelHandlerContext context, Object data) {
-        destination.writeAndFlush(data).addListener(CLOSE_ON_FAILURE);
+        writeAfterDelay(data, CLOSE_ON_FAILURE);
       }
 
       @Override
@@ -188,7 +195,16 @@ public final class TcpProxy implements AutoCloseable {
 
       @Override
       public void channelInactive(ChannelHandlerContext context) {
-        destination.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        writeAfterDelay(Unpooled.EMPTY_BUFFER, ChannelFutureListener.CLOSE);
+      }
+
+      private void writeAfterDelay(Object data, ChannelFutureListener listener) {
+        Runnable write = () -> destination.writeAndFlush(data).addListener(listener);
+        if (delayNanos == 0) {
+          write.run();
+        } else {
+          destination.eventLoop().schedule(write, delayNanos, TimeUnit.NANOSECONDS);
+        }
       }
 
       @Override
