@@ -74,7 +74,8 @@ public final class Main {
         switch (arguments.get(0)) {
           case "local" ->
               recordLocalRun(
-                  parseRunFlags(rest, "--writers", "--replica-count", "--replica-flags", "--promotion"));
+                  parseRunFlags(
+                      rest, "--writers", "--replica-count", "--replica-flags", "--promotion"));
           case "remote" ->
               recordRemoteRun(
                   parseRunFlags(

@@ -48,21 +48,20 @@ public final class Checker {
       return;
     }
     orgCount++;
-    long lastRound = calls.stream().mapToLong(Call::getRound).max().orElse(0);
-    roundCount += lastRound;
+    roundCount +=
+        calls.stream().mapToLong(Call::getRound).filter(round -> round > 0).distinct().count();
     InvoiceNumbers numbers = InvoiceNumbers.createWithoutGap(findings);
     if (primaryLoss != null) {
       var lossCheck = new PrimaryLossCheck(findings, primaryLoss, orgCalls);
       orgCalls = lossCheck.checkCut();
       numbers = lossCheck.createInvoiceNumbers();
     }
-    var requestIds = new RequestIdCheck(findings, lastRound);
+    var requestIds = new RequestIdCheck(findings);
     if (orgCalls.stream().anyMatch(call -> call.getKind() == Kind.RESTORE)) {
       new RestoreCheck(findings, requestIds, orgCalls).checkRestore();
       return;
     }
-    OrgHistory history =
-        new OrgHistory(orgCalls, requestIds.findSavedWrites(orgCalls));
+    OrgHistory history = new OrgHistory(orgCalls, requestIds.findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();
     new SubmissionCheck(findings, history).checkSubmissions();
     new ReplayCheck(findings, history, numbers).replayHistory();

@@ -39,7 +39,8 @@ record OrderCheck(Findings findings, OrgHistory history) {
       long step = write.getVersion() - lastVersion;
       findings.checkThat(
           ONE_HISTORY,
-          step == 1 || (step > 1 && (allowsGaps || history.isRestoredVersion(write.getVersion() - 1))),
+          step == 1
+              || (step > 1 && (allowsGaps || history.isRestoredVersion(write.getVersion() - 1))),
           "one write for each version",
           previous,
           write.call());
@@ -69,16 +70,10 @@ record OrderCheck(Findings findings, OrgHistory history) {
         previous);
   }
 
-  /** A duplicate has the round that saved it, unless the head may have dropped that round. */
+  /** A duplicate has the round that saved it. */
   private void checkRounds() {
-    boolean areRoundsRemembered =
-        history.calls().stream()
-            .allMatch(call -> call.getRound() <= RequestIdCheck.REMEMBERED_ROUND_COUNT);
     List<Call> calls = new ArrayList<>();
-    history.writes().stream()
-        .map(SavedWrite::call)
-        .filter(call -> areRoundsRemembered || !call.isRepeatedAnswer())
-        .forEach(calls::add);
+    history.writes().stream().map(SavedWrite::call).forEach(calls::add);
     history.listObservations().stream()
         .filter(call -> call.getKind() != Kind.EXPORT)
         .forEach(calls::add);

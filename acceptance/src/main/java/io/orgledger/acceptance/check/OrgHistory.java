@@ -58,7 +58,8 @@ record OrgHistory(List<Call> calls, List<SavedWrite> writes) {
 
   /** Returns whether a restore reported {@code version}. Its failed attempts can precede it. */
   boolean isRestoredVersion(long version) {
-    return listCalls(Kind.RESTORE).stream().anyMatch(call -> call.getVersion() == version && call.status() == 200);
+    return listCalls(Kind.RESTORE).stream()
+        .anyMatch(call -> call.getVersion() == version && call.status() == 200);
   }
 
   boolean hasSettlements() {

@@ -20,10 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Checks the attempts of each request id against each other, and derives the saved writes. */
-record RequestIdCheck(Findings findings, long lastRound) {
-  /** After this many further rounds, a duplicate may have a later round than the first answer. */
-  static final int REMEMBERED_ROUND_COUNT = 128;
-
+record RequestIdCheck(Findings findings) {
   static boolean isConflict(Call call) {
     return call.getErrorCode().equals("id_conflict");
   }
@@ -101,8 +98,7 @@ record RequestIdCheck(Findings findings, long lastRound) {
         retry);
     findings.checkThat(
         guarantee,
-        retry.getRound() == saved.getRound()
-            || lastRound - saved.getRound() >= REMEMBERED_ROUND_COUNT,
+        retry.getRound() == saved.getRound(),
         "a duplicate to have the first round",
         saved,
         retry);

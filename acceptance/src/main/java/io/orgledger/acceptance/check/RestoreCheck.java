@@ -20,7 +20,10 @@ import java.util.stream.Collectors;
  */
 record RestoreCheck(Findings findings, RequestIdCheck requestIds, List<Call> calls) {
   void checkRestore() {
-    List<Call> reads = listSuccesses(Kind.READ_USAGE).stream().filter(read -> read.phase() != Phase.FINAL).toList();
+    List<Call> reads =
+        listSuccesses(Kind.READ_USAGE).stream()
+            .filter(read -> read.phase() != Phase.FINAL)
+            .toList();
     List<Call> pastReads = listSuccesses(Kind.PAST_USAGE);
     List<Call> listings = listSuccesses(Kind.LIST_EVENTS);
     boolean isComplete =

@@ -260,17 +260,17 @@ public final class LocalCluster implements AutoCloseable {
     return "http://" + HOST + ":" + port;
   }
 
-  ManagedProcess newProcess(
-      String name, List<String> arguments, Map<String, String> secrets) {
+  ManagedProcess newProcess(String name, List<String> arguments, Map<String, String> secrets) {
     List<String> command = new ArrayList<>(List.of(launcher));
     command.addAll(arguments);
     Map<String, String> environment = new HashMap<>(ENVIRONMENT);
     environment.putAll(secrets);
-    var process = new ManagedProcess(
-        ChildProcess.newBuilder(command, environment),
-        directory.resolve(name + ".log"),
-        handle -> links.setProcess(name, handle),
-        exitCode -> recordExit(name, exitCode));
+    var process =
+        new ManagedProcess(
+            ChildProcess.newBuilder(command, environment),
+            directory.resolve(name + ".log"),
+            handle -> links.setProcess(name, handle),
+            exitCode -> recordExit(name, exitCode));
     processes.add(process);
     return process;
   }

@@ -82,7 +82,9 @@ public final class Standby {
         isPrimaryLost,
         () ->
             Tasks.waitUntil(
-                () -> replicator.hasExited() && oldReplicas.stream().allMatch(ManagedProcess::hasExited),
+                () ->
+                    replicator.hasExited()
+                        && oldReplicas.stream().allMatch(ManagedProcess::hasExited),
                 EXIT_TIMEOUT));
     cluster.moveToStore(store, "promoted-");
     session.resumeScenarios();

@@ -34,7 +34,8 @@ public final class History {
 
   /**
    * Passes the calls without an organization to {@code consumer}, and then those of each
-   * organization. Only one group is parsed at a time, since trees take five times the memory of text.
+   * organization. Only one group is parsed at a time, since trees take five times the memory of
+   * text.
    */
   public static void readGroups(Path file, Consumer<List<Call>> consumer) throws IOException {
     Map<String, List<String>> linesByOrg = new TreeMap<>();

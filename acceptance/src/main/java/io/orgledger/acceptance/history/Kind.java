@@ -50,8 +50,8 @@ public enum Kind {
   /** {@code orgledger restore}. The target is a version. */
   RESTORE,
   /**
-   * {@code orgledger promote}, with the target {@code planned} or {@code primary-loss}. The response
-   * also has the {@code versions} of the promoted store, and {@code old_processes_exited}.
+   * {@code orgledger promote}, with the target {@code planned} or {@code primary-loss}. The
+   * response also has the {@code versions} of the promoted store, and {@code old_processes_exited}.
    */
   PROMOTE,
   /** {@code orgledger init}. The target is the store's endpoint. */

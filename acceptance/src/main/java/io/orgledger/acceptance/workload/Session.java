@@ -72,7 +72,8 @@ public final class Session {
     jobs = new JobScheduler(retryingClient, organizations);
     jobScenarios = new JobScenarios(retryingClient, organizations);
     settlements = new Settlements(retryingClient, organizations, provider);
-    erasureObserver = new ErasureObserver(retryingClient, new BucketScanner(List.of(deployment)), recorder);
+    erasureObserver =
+        new ErasureObserver(retryingClient, new BucketScanner(List.of(deployment)), recorder);
     erasures = new Erasures(retryingClient, organizations, erasureObserver);
     store = new StoreCommands(deployment, recorder);
   }
@@ -106,7 +107,8 @@ public final class Session {
     startScenarioLoop(() -> readRandomStoreObject(storeRandom), 0);
     // A listing needs no start of a JVM, so its intervals are much shorter than those of a command.
     FleetListings listings = new FleetListings(retryingClient, recorder, () -> isLoadRunning);
-    startScenarioLoop(() -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
+    startScenarioLoop(
+        () -> listings.listOrgs(Kind.LIST_ORGS, Set.copyOf(organizations.getActive())), 100);
     startScenarioLoop(() -> listings.listOrgs(Kind.SCAN_ORGS, organizations.collectAll()), 1000);
     startScenarioLoop(() -> settlements.collectAndSettle(ThreadLocalRandom.current()), 0);
     var restores = new Restores(retryingClient, organizations, store);
@@ -125,7 +127,8 @@ public final class Session {
     AtomicInteger scenarioIndex = new AtomicInteger();
     for (int index = 0; index < SCENARIO_THREAD_COUNT; index++) {
       Random jobRandom = new Random(random.nextLong());
-      startScenarioLoop(() -> jobScenarios.runScenario(scenarioIndex.getAndIncrement(), jobRandom), 300);
+      startScenarioLoop(
+          () -> jobScenarios.runScenario(scenarioIndex.getAndIncrement(), jobRandom), 300);
       Random erasureRandom = new Random(random.nextLong());
       startScenarioLoop(() -> erasures.writeAndErase(erasureRandom), 100);
     }

@@ -76,7 +76,10 @@ final class StoreCommands {
     }
     ObjectNode response =
         Json.newObject(
-            "old_processes_exited", waitForOldProcesses.getAsBoolean(), "versions", export.versions());
+            "old_processes_exited",
+            waitForOldProcesses.getAsBoolean(),
+            "versions",
+            export.versions());
     recorder.recordCall(
         Request.ofRead(Kind.PROMOTE, "", isPrimaryLost ? "primary-loss" : "planned"),
         startMicros,
