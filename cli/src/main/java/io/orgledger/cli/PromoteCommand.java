@@ -38,11 +38,15 @@ final class PromoteCommand implements Callable<Integer> {
           "The time without a response after which the primary counts as lost. Default: 10s.")
   Duration primaryTimeout;
 
+  // Ends the wait for a primary that answers only in part. Off, because its last writes are then
+  // lost; turn it on if a promotion without it stalls (journal/decisions/state/standby.md).
   @Option(
       names = "--primary-lost",
       description = "Send no request to the primary, as when it fails only some requests.")
   boolean isPrimaryLost;
 
+  // Excludes any loss. Off, because it fails when the region is lost; turn it on for a planned move
+  // (journal/decisions/state/standby.md).
   @Option(
       names = "--require-primary",
       description = "Fail if the primary is unreachable, as for a planned move.")

@@ -164,6 +164,8 @@ final class ReplicaOptions {
       description = "Join a cluster that has used an application's own commands, and retire those.")
   boolean missingCommandsAllowed;
 
+  // No key then leaves a running replica. Off, because a slow replica delays its keys; turn it on
+  // if placement must not change (journal/decisions/ownership/weights.md).
   @Option(
       names = "--fixed-weight",
       description =
@@ -206,6 +208,8 @@ final class ReplicaOptions {
           "Time after the last replica of the previous release until the feature level rises, which ends rollbacks. Default: 86400.")
   @Nullable Long featureLevelRiseDelaySeconds;
 
+  // Off, because the next level's fixes wait; turn it on while a release is on trial
+  // (journal/decisions/operations/feature-level.md).
   @Option(
       names = "--hold-feature-level",
       description =

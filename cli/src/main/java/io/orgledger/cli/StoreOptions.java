@@ -67,6 +67,8 @@ public final class StoreOptions {
       description = "Ask EC2 instance metadata for credentials. Default: false with --endpoint.")
   @Nullable Boolean instanceMetadataEnabled;
 
+  // Saves the proxy. Off, because it can lose saved writes; turn it on only for test data
+  // (journal/decisions/store/store-contract.md).
   @Option(
       names = "--allow-direct-minio",
       description =

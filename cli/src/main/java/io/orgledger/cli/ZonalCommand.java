@@ -38,6 +38,8 @@ final class ZonalCommand implements Callable<Integer> {
           "State that the contents of the bucket with this URL or endpoint are gone for good. This cannot be undone.")
   @Nullable String destroyedAddress;
 
+  // Makes keys available after two zones are destroyed. Off, because saved writes can be lost; turn
+  // it on only if neither bucket will return (journal/decisions/commit/zonal-quorum.md).
   @Option(
       names = "--accept-data-loss",
       description =
