@@ -103,18 +103,18 @@ print_missing_hosts() {
 }
 
 upload_results() {
-  tar -czf "$WORK_DIRECTORY/results.tar.gz" -C "$run_directory" .
+  # tar exits with 1 if a log grows meanwhile.
+  tar -czf "$WORK_DIRECTORY/results.tar.gz" -C "$run_directory" --exclude='report.*' \
+    --exclude='*.tar.gz' . || (($? == 1))
   put_object "results/$MACHINE_INDEX" "@$WORK_DIRECTORY/results.tar.gz"
 }
 
-# Puts the files of each machine, including this one, into a subdirectory of $1.
+# Puts the uploaded files of each of the first $2 machines into a subdirectory of $1.
 download_results() {
   local index
-  rm -rf "$1"
-  mkdir -p "$1"
-  cp -R "$run_directory" "$1/0"
   for index in $(list_machines results); do
-    mkdir "$1/$index"
+    ((index < $2)) || break
+    mkdir -p "$1/$index"
     get_object "results/$index" | tar -xzf - -C "$1/$index"
   done
 }

@@ -1,6 +1,7 @@
 # Sourced by fleet.sh: the replicas of one machine, and its part of a deploy or of a fault schedule.
 
 readonly START_TIMEOUT_SECONDS=60
+readonly HOLDER_LEAD_SECONDS=2
 replica_names=() # Of the running replicas, by slot.
 replica_name_suffix=
 mapfile -t allowed_cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' |
@@ -57,9 +58,15 @@ wait_until_ready() {
   local pid log=$run_directory/$1.log
   read -r pid _ <"$WORK_DIRECTORY/$1.pid"
   touch "$log"
-  grep -q -m1 ' is ready: ' <(timeout "$START_TIMEOUT_SECONDS" tail --pid "$pid" -n+1 -f "$log" \
-    2>/dev/null) || fail "$1 did not become ready: $(tail -n 5 "$log")"
-  write_log ready "$1"
+  if grep -q -m1 ' is ready: ' <(timeout "$START_TIMEOUT_SECONDS" tail --pid "$pid" -n+1 -f "$log" \
+    2>/dev/null); then
+    write_log ready "$1"
+  elif [ -n "${start_time:-}" ]; then
+    # A failure would end the run on all machines, without a report.
+    write_log problem "$1 on $host was not ready within $START_TIMEOUT_SECONDS s"
+  else
+    fail "$1 did not become ready: $(tail -n 5 "$log")"
+  fi
 }
 
 start_replica() {
@@ -129,12 +136,38 @@ replace_replicas() {
   done
 }
 
+# Returns whether a replica of this machine holds the key $1.
+is_holder() {
+  local name answer
+  ((${#replica_names[@]} > 0)) || return 1
+  answer=$(curl -sf --noproxy '*' --max-time "$HOLDER_LEAD_SECONDS" \
+    -H "Authorization: Bearer $SECRET" "http://$host:8080/v1/orgs/$1/owner") || return 1
+  for name in "${replica_names[@]}"; do
+    [[ $answer != *"\"replica\":\"$name\""* ]] || return 0
+  done
+  return 1
+}
+
 # Executes this machine's lines of the file of faults.
 inject_faults() {
   local seconds action first step
+  local -A is_selected_by_key
   ((${#replica_names[@]} > 0)) || return 0
   while read -r seconds action first step; do
-    [[ $seconds =~ ^[0-9] ]] && ((replica_index % ${step:-machine_count} == first)) || continue
+    [[ $seconds =~ ^[0-9] ]] || continue
+    if [[ $first =~ ^[0-9]+$ ]]; then
+      ((replica_index % ${step:-machine_count} == first)) || continue
+    else
+      # A start or a resume continues the key's previous line, whose machine has lost the key.
+      if [[ $action != start && $action != resume ]]; then
+        is_selected_by_key[$first]=0
+        ((EPOCHSECONDS < start_time + seconds)) || continue
+        sleep_until $((start_time + seconds - HOLDER_LEAD_SECONDS))
+        ! is_holder "$first" || is_selected_by_key[$first]=1
+      fi
+      ((${is_selected_by_key[$first]:-0})) || continue
+      echo "$action at $seconds s: $host (${replica_names[*]}), for $first" >&2
+    fi
     sleep_until $((start_time + seconds))
     case $action in
       restart)

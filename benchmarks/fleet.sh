@@ -175,31 +175,48 @@ verify_totals() {
     grep . || echo 0 0 0)"
 }
 
-# Merges the files of all machines. They are kept, so that `bench report` can select other periods.
-print_report() {
-  local directory=$WORK_DIRECTORY/machines-$seed flags=() log exit_code=0
-  download_results "$directory"
-  for log in "$directory"/*/{machine,timing}.txt; do
+# Merges the downloaded files. They are kept, so that `bench report` can select other periods.
+write_report() {
+  local flags=() log exit_code=0
+  for log in "$machines_directory"/*/{machine,timing}.txt; do
     [ ! -f "$log" ] || flags+=(--machine-log "$log")
   done
-  JAVA_OPTS="-XX:MaxRAMPercentage=60 ${JAVA_OPTS:-}" "$launcher" bench report --partial --no-verify \
-    --json-file "$run_directory/report.json" "${flags[@]}" "$directory"/*/part.json |
-    tee "$run_directory/report.txt" || exit_code=$?
-  rm -f "$run_directory/part.json"
-  archive_files "$directory" logs -name '*.log' ! -name 'gc-*'
-  archive_files "$directory" inputs -name part.json -o -name machine.txt
-  archive_files "$directory" timing -name timing.txt
-  archive_files "$directory" gc -name 'gc-*'
+  JAVA_OPTS="-XX:MaxRAMPercentage=50 ${JAVA_OPTS:-}" "$launcher" bench report --partial --no-verify \
+    --json-file "$run_directory/report.json" "${flags[@]}" "$machines_directory"/*/part.json \
+    >"$WORK_DIRECTORY/report.txt" || exit_code=$?
+  mv "$WORK_DIRECTORY/report.txt" "$run_directory/report.txt"
   return "$exit_code"
 }
 
-# Puts the files below $1 that match the arguments $3... of `find` into the archive $2.tar.gz. That
-# goes to the results while they stay below MAX_RESULT_MB, and else stays in WORK_DIRECTORY.
+# The verification of many keys takes minutes, and the figures must not depend on its end.
+write_unverified_report() {
+  rm -rf "$machines_directory"
+  download_results "$machines_directory" "$machine_count"
+  write_report || true
+  print_progress "wrote the unverified $run_directory/report.txt"
+  archive_files logs -name '*.log' ! -name 'gc-*'
+  archive_files inputs -name part.json -o -name machine.txt
+  archive_files timing -name timing.txt
+  archive_files gc -name 'gc-*'
+}
+
+print_verified_report() {
+  local exit_code=0
+  download_results "$machines_directory" "$generator_count"
+  rm -f "$run_directory/part.json"
+  write_report || exit_code=$?
+  cat "$run_directory/report.txt"
+  return "$exit_code"
+}
+
+# Puts the files that match the arguments $2... of `find` into the archive $1.tar.gz. That goes to the
+# results while they stay below MAX_RESULT_MB, and else stays in WORK_DIRECTORY.
 archive_files() {
-  local archive=$WORK_DIRECTORY/$2-$seed.tar.gz
-  (cd "$1" && find . "${@:3}" | tar -czf "$archive" -T -)
-  if (($(du -cks "$run_directory" "$archive" | tail -n 1 | cut -f1) < ${MAX_RESULT_MB:-19} * 1000)); then
-    mv "$archive" "$run_directory/$2.tar.gz"
+  local archive=$WORK_DIRECTORY/$1-$seed.tar.gz kilobytes
+  (cd "$machines_directory" && find . "${@:2}" | tar -czf "$archive" -T -)
+  kilobytes=$(du -cks "$run_directory" "$archive" | tail -n 1 | cut -f1)
+  if ((kilobytes < ${MAX_RESULT_MB:-19} * 1000)); then
+    mv "$archive" "$run_directory/$1.tar.gz"
   else
     print_progress "$archive is too large for $run_directory"
   fi
@@ -214,7 +231,7 @@ check_restart_interval() {
 }
 
 run_scenario() {
-  seed=$1 scenario=$2 used_spare_count=0
+  seed=$1 scenario=$2 used_spare_count=0 machines_directory=$WORK_DIRECTORY/machines-$1
   duration_seconds=$((steady_seconds + (restart_count - 1) * restart_interval + LAST_JOIN_SECONDS))
   case $scenario in
     steady) duration_seconds=$steady_seconds ;;
@@ -272,12 +289,18 @@ run_scenario() {
   [ "$role" != replica ] || stop_replicas KILL
   [ "$role" != store ] || send_request -X PUT "http://$host:9000/_admin/latency/none" >/dev/null
   wait_for_machines replicas-killed
-  [ "$role" != generator ] || verify_totals
   [ "$role" != store ] ||
     "$launcher" bench moves "$WORK_DIRECTORY/store" >>"$run_directory/machine.txt"
-  ((MACHINE_INDEX == 0)) || upload_results
+  [ "$role" != generator ] || start_process verification verify_totals
+  upload_results
+  wait_for_machines uploaded
+  if [ "$role" = generator ]; then
+    ((MACHINE_INDEX != 0)) || write_unverified_report
+    wait_for_exit verification $((timeout_seconds + 10))
+    upload_results
+  fi
   wait_for_machines verified
-  ((MACHINE_INDEX != 0)) || print_report
+  ((MACHINE_INDEX != 0)) || print_verified_report
 }
 
 ((${#hosts[@]} == machine_count)) ||
