@@ -18,6 +18,10 @@ A sixth question came from the run for question 2, in which the median core was 
 
 That run showed that the network caused it. Questions 4 and 5 therefore use two-core machines too, with each replica pinned to one core.
 
+Two more questions followed run E. **7. Where do a write and a failover wait on a real network, with cores that the host withholds?** One machine has neither.
+48 replicas with the reference scale's hottest key answer it, and show whether two replicas can share a four-core machine, which starts a large fleet sooner.
+**8. Do the fixes for E's causes hold at the reference scale?** Hot keys, a joiner's connections and the takeover of a third all grow with the fleet, so that needs 400 replicas, once.
+
 ## Method
 
 Each figure is from one run of `benchmarks/fleet.sh`, with default settings, a 512 MB heap, `s3-standard`, a day's request ids, and 375 writes/s and 5,000 keys for each replica. Release 0.2.0 did not run on these machines.
