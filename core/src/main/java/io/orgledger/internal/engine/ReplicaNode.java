@@ -287,7 +287,7 @@ public final class ReplicaNode implements ReplicaProtocol {
     }
 
     @Override
-    public void onViewLoaded() {
+    public void onReadyForRequests() {
       if (!hasServed) {
         hasServed = true;
         // The log starts serving after membership has been told that it is open.

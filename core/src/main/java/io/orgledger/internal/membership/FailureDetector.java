@@ -51,6 +51,12 @@ final class FailureDetector implements RootWatch.Policy {
   /** Far above the longest run of one side's members that a random ring has in an even split. */
   private static final int PARTITION_DISTANCE_LIMIT = 16;
 
+  /**
+   * No write waits for the seal of a standby, which has no keys. Its cold JVM can stall before the
+   * first ack, which would have asked for an extension.
+   */
+  private static final int STANDBY_EXTENSION_TICKS = 50;
+
   private static final int MUTUAL_PING_TICKS = 10;
   private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
@@ -375,10 +381,19 @@ final class FailureDetector implements RootWatch.Policy {
   private long getRemainingTicks(RootWatch watch) {
     Link link = watch.link;
     // Monitors act one after another, so that one put usually suffices.
-    long stalledTicks =
-        watch.getStalledTicks() - link.sealWaitExtensionTicks - ranks.findRank(link);
+    long extensionTicks =
+        Math.max(link.sealWaitExtensionTicks, isStandby(link) ? STANDBY_EXTENSION_TICKS : 0);
+    long stalledTicks = watch.getStalledTicks() - extensionTicks - ranks.findRank(link);
     long waitTicks = watch.isMutual ? clock.sealWaitTicks : challenge.getAnswerTicks();
     return waitTicks - stalledTicks;
+  }
+
+  /** A listing gives every member that state, but no start time. */
+  private boolean isStandby(Link link) {
+    Member member = table.getRing().get(link.logId);
+    return member != null
+        && member.state() == Member.State.STANDBY
+        && member.targetPeriod().startMillis() != 0;
   }
 
   /** Returns false if the refusal may come from a firewall, or from an outdated DNS record. */

@@ -297,7 +297,11 @@ final class LogLifecycle {
     if (!viewLoaded && serving.log().getWarmUp().knowsStates()) {
       viewLoaded = true;
       hasLoadedView = true;
-      host.get().onViewLoaded();
+    }
+    if (viewLoaded
+        && (localMember.getMember().state() != Member.State.STANDBY
+            || serving.log().getWarmUp().isConnected())) {
+      host.get().onReadyForRequests();
     }
   }
 

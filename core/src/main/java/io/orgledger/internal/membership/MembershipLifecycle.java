@@ -57,8 +57,11 @@ public interface MembershipLifecycle extends Membership {
      */
     void openLog(Member self, Runnable onOpen);
 
-    /** The view has the states of the open log's peers, or they have not answered. */
-    void onViewLoaded();
+    /**
+     * The view has the states of the open log's peers, or they have not answered, and a standby has
+     * connected to the members. Repeated in each later tick.
+     */
+    void onReadyForRequests();
 
     /**
      * Advances the root soon, even with no writes. {@code onSaved} runs when a root put that began

@@ -1,5 +1,8 @@
 package io.orgledger.internal.membership;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.PeerLinks;
@@ -17,14 +20,16 @@ final class WarmUpPhase {
   /** Members that answer pings, but send no states in this time, are starting too. */
   private static final int MAX_ANSWER_TICKS = 10;
 
-  /** The last quarter of the standby is for the handshakes that the last pings start. */
-  private static final double CONNECT_FRACTION = 0.75;
+  /**
+   * The handshakes that may be in progress. They share a thread with pings, and this many take it
+   * for about 40 ms.
+   */
+  private static final int MAX_HANDSHAKE_COUNT = 32;
 
-  /** Twice as many handshakes saturate a cold core, so a large fleet has a longer standby. */
-  private static final int MAX_PINGS_PER_TICK = 5;
+  /** A member that is probed has one connection attempt after another. */
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 10;
 
   private final TickClock clock;
-
   private final MemberTable table;
   private final Gossip gossip;
   private final PeerLinks links;
@@ -32,7 +37,10 @@ final class WarmUpPhase {
   private final long standbyTicks;
   private final long startTick;
   private final Queue<Long> unconnectedLogIds;
-  private final long pingsPerTick;
+  private final Queue<Long> unpingedLogIds;
+  private final List<Handshake> handshakes = new ArrayList<>();
+
+  private record Handshake(Member member, long startTick) {}
 
   WarmUpPhase(
       TickClock clock,
@@ -43,21 +51,17 @@ final class WarmUpPhase {
       FailureDetector detector,
       long standbyNanos) {
     this.clock = clock;
-
     this.table = table;
     this.gossip = gossip;
     this.links = links;
     this.detector = detector;
-
     startTick = clock.getTick();
+    standbyTicks = standbyNanos == 0 ? 0 : clock.toTicks(standbyNanos);
     // Starting after its own position keeps the replicas of one deploy from meeting the same peers.
     long logId = localMember.getMember().logId();
     unconnectedLogIds = new ArrayDeque<>(table.getRing().tailMap(logId, false).keySet());
     unconnectedLogIds.addAll(table.getRing().headMap(logId).keySet());
-    int peerCount = unconnectedLogIds.size();
-    long connectTicks = (long) (peerCount / (MAX_PINGS_PER_TICK * CONNECT_FRACTION));
-    standbyTicks = standbyNanos == 0 ? 0 : Math.max(clock.toTicks(standbyNanos), connectTicks);
-    pingsPerTick = 1 + (long) (peerCount / (1 + standbyTicks * CONNECT_FRACTION));
+    unpingedLogIds = new ArrayDeque<>(unconnectedLogIds);
   }
 
   /** Returns whether the table has the members' states, which a listing does not give. */
@@ -76,7 +80,14 @@ final class WarmUpPhase {
     if (standbyTicks == 0 || isColdStart()) {
       return Member.State.JOINED;
     }
-    return clock.getTicksSince(startTick) >= standbyTicks ? Member.State.JOINING : null;
+    return clock.getTicksSince(startTick) >= standbyTicks && isConnected()
+        ? Member.State.JOINING
+        : null;
+  }
+
+  /** Returns whether the handshake with each member has succeeded, failed or timed out. */
+  boolean isConnected() {
+    return unconnectedLogIds.isEmpty() && handshakes.isEmpty();
   }
 
   /**
@@ -97,15 +108,32 @@ final class WarmUpPhase {
   }
 
   /**
-   * Opens this tick's share of the connections. A log that has skipped its standby opens them on
-   * every second tick, since the survivors of a crash have no CPU to spare for handshakes.
+   * Opens this tick's share of the connections. A standby opens one to each member, which carries
+   * the ownership messages of both sides. Afterwards a ping on every second tick has each member
+   * open the connection for its own pings and acks. A log that has skipped its standby only pings,
+   * since the survivors of a crash have no CPU to spare for handshakes.
    */
   void connectToMembers(Member.State state) {
-    long pingCount = state == Member.State.STANDBY ? pingsPerTick : clock.getTick() % 2;
-    for (int count = 0; count < pingCount && !unconnectedLogIds.isEmpty(); count++) {
-      Member member = table.getRing().get(unconnectedLogIds.remove());
+    if (state == Member.State.STANDBY) {
+      startHandshakes();
+    } else if (clock.getTick() % 2 == 1 && !unpingedLogIds.isEmpty()) {
+      Member member = table.getRing().get(unpingedLogIds.remove());
       if (member != null) {
         links.pingOnce(links.getLink(member), /* reportsPartition= */ false);
+      }
+    }
+  }
+
+  private void startHandshakes() {
+    handshakes.removeIf(
+        handshake ->
+            !links.isConnecting(handshake.member())
+                || clock.getTicksSince(handshake.startTick()) >= HANDSHAKE_TIMEOUT_TICKS);
+    while (handshakes.size() < MAX_HANDSHAKE_COUNT && !unconnectedLogIds.isEmpty()) {
+      Member member = table.getRing().get(unconnectedLogIds.remove());
+      if (member != null) {
+        links.sendOwnershipMessage(member, OwnershipMessage.getDefaultInstance());
+        handshakes.add(new Handshake(member, clock.getTick()));
       }
     }
   }

@@ -21,6 +21,11 @@ public interface Network {
   /** Sends {@code message} to {@code address} (host:port), or drops it if that queue is full. */
   void send(String address, PeerMessage message);
 
+  /** Returns whether messages to {@code address} wait for a handshake. */
+  default boolean isConnecting(String address) {
+    return false;
+  }
+
   /** Returns whether a rotation of the peer keys may be interrupting the connections. */
   default boolean isRotatingKeys() {
     return false;

@@ -119,6 +119,10 @@ public final class PeerLinks {
     return network.isRotatingKeys();
   }
 
+  public boolean isConnecting(Member member) {
+    return network.isConnecting(member.address());
+  }
+
   public long getAckCount() {
     return ackCount;
   }

@@ -266,10 +266,12 @@ public final class ObjectNames {
     return GENERATION_PREFIX + encodeText(replicaName);
   }
 
+  public static String getPeerKeyPrefix(long epoch) {
+    return PEER_KEY_PREFIX + HEX.toHexDigits(epoch) + "/";
+  }
+
   public static String getPeerKeyName(long epoch, ByteString publicKey) {
-    return PEER_KEY_PREFIX
-        + HEX.toHexDigits(epoch)
-        + "/"
+    return getPeerKeyPrefix(epoch)
         + Base64.getUrlEncoder().withoutPadding().encodeToString(publicKey.toByteArray());
   }
 

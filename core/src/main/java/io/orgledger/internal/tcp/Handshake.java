@@ -92,8 +92,8 @@ final class Handshake {
                 }
               } else {
                 // The lookup comes first, so that an unknown caller costs no key agreement.
-                keys.findRecord(proof.getPublicKey(), socket)
-                    .onSuccess(record -> answerPeer(socket, keys, nonce, proof, record, onPeer));
+                keys.findCertificateHash(proof.getPublicKey(), socket)
+                    .onSuccess(hash -> answerPeer(socket, keys, nonce, proof, hash, onPeer));
               }
             });
     socket.writeFrames(
@@ -125,7 +125,7 @@ final class Handshake {
       FrameSocket socket, PeerKeys keys, HandshakeChallenge challenge) {
     PeerIdentity identity = keys.getIdentity();
     // The proof does not wait for this lookup, so the GETs of the two sides overlap.
-    Future<PeerKeyRecord> published = findPublishedRecord(socket, keys, challenge);
+    Future<ByteString> published = findPublishedHash(socket, keys, challenge);
     HandshakeProof proof =
         HandshakeProof.newBuilder().setPublicKey(identity.publicKey).setRequestsTls(true).build();
     return SecretProof.requestResult(socket, proof)
@@ -134,9 +134,9 @@ final class Handshake {
                 socket
                     .whileOpen(published)
                     .compose(
-                        record ->
+                        hash ->
                             identity.tls.startTls(
-                                socket, /* isInitiator= */ true, record.getCertificate()))
+                                socket, /* isInitiator= */ true, hash))
                     .map(result.getClusterId()))
         .onFailure(refusal -> keys.recordRefusal());
   }
@@ -147,7 +147,7 @@ final class Handshake {
       return Future.failedFuture(PeerKeys.TLS_REQUIRED);
     }
     PeerIdentity identity = keys.getIdentity();
-    Future<PeerKeyRecord> published = findPublishedRecord(socket, keys, challenge);
+    Future<ByteString> published = findPublishedHash(socket, keys, challenge);
     try {
       return SecretProof.sendProof(
               socket,
@@ -161,14 +161,14 @@ final class Handshake {
     }
   }
 
-  private static Future<PeerKeyRecord> findPublishedRecord(
+  private static Future<ByteString> findPublishedHash(
       FrameSocket socket, PeerKeys keys, HandshakeChallenge challenge) {
-    return keys.findRecord(challenge.getPublicKey(), socket)
+    return keys.findCertificateHash(challenge.getPublicKey(), socket)
         .compose(
-            record ->
-                record == null
+            hash ->
+                hash == null
                     ? Future.failedFuture(UNKNOWN_PEER_KEY)
-                    : Future.succeededFuture(record));
+                    : Future.succeededFuture(hash));
   }
 
   private static void answerPeer(
@@ -176,13 +176,13 @@ final class Handshake {
       PeerKeys keys,
       ByteString nonce,
       HandshakeProof proof,
-      @Nullable PeerKeyRecord record,
+      @Nullable ByteString certificateHash,
       Consumer<FrameSocket> onPeer) {
     if (socket.getCloseReason().isComplete()) {
       return;
     }
     PeerIdentity identity = keys.getIdentity();
-    if (record == null) {
+    if (certificateHash == null) {
       keys.requestRefresh();
       refuseConnection(socket, UNKNOWN_PEER_KEY);
     } else if (proof.getRequestsTls()) {
@@ -190,9 +190,9 @@ final class Handshake {
           List.of(HandshakeResult.newBuilder().setClusterId(keys.getClusterId()).build()));
       identity
           .tls
-          .startTls(socket, /* isInitiator= */ false, record.getCertificate())
+          .startTls(socket, /* isInitiator= */ false, certificateHash)
           .onSuccess(unused -> onPeer.accept(socket));
-    } else if (!record.getCertificate().isEmpty()) {
+    } else if (!certificateHash.isEmpty()) {
       refuseConnection(socket, "both replicas support TLS, but the offer was removed on the way");
     } else if (!keys.tryAdmitPlaintext(socket)) {
       refuseConnection(socket, PeerKeys.TLS_REQUIRED);

@@ -1,5 +1,6 @@
 package io.orgledger.internal.tcp;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.SslProvider;
 import io.orgledger.internal.proto.PeerKeyRecord;
@@ -16,11 +17,13 @@ import java.util.Map;
 import javax.crypto.KeyAgreement;
 
 /**
- * One process's keys for one epoch. The private ones never leave the process. The public X25519 key
- * names the published record, and authenticates the process to replicas of release 0.2.0.
+ * One process's keys for one epoch. The private ones never leave the process. {@link #publicKey}
+ * names the published record. Below feature level 3 it is an X25519 key, which authenticates the
+ * process to replicas of release 0.2.0. From that level on it is the hash of the certificate, so a
+ * listing of the records pins the certificates of the whole fleet.
  */
 final class PeerIdentity {
-  /** The length of a public key in its X.509 encoding. */
+  /** The length of an X25519 key in its X.509 encoding. */
   static final int PUBLIC_KEY_BYTES = 44;
 
   /** Several times the largest fleet. Every deploy adds keys, so a full cache starts again. */
@@ -31,18 +34,25 @@ final class PeerIdentity {
   final long epoch;
   final ByteString publicKey;
   final PeerTls tls;
-  private final KeyPair keyPair;
+  private final @Nullable KeyPair keyPair;
   private final Map<ByteString, ByteString> secretsByPeerKey = new HashMap<>();
 
-  PeerIdentity(long epoch, SslProvider tlsProvider) {
+  PeerIdentity(long epoch, SslProvider tlsProvider, boolean isTlsRequired) {
     this.epoch = epoch;
     tls = new PeerTls(tlsProvider);
+    keyPair = isTlsRequired ? null : generateKeyPair();
+    publicKey =
+        keyPair == null
+            ? PeerTls.hashCertificate(tls.certificate)
+            : ByteString.copyFrom(keyPair.getPublic().getEncoded());
+  }
+
+  private static KeyPair generateKeyPair() {
     try {
-      keyPair = KeyPairGenerator.getInstance(ALGORITHM).generateKeyPair();
+      return KeyPairGenerator.getInstance(ALGORITHM).generateKeyPair();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("peers need a security provider for " + ALGORITHM, e);
     }
-    publicKey = ByteString.copyFrom(keyPair.getPublic().getEncoded());
   }
 
   String getObjectName() {
@@ -68,6 +78,9 @@ final class PeerIdentity {
   }
 
   private ByteString computeSharedSecret(ByteString peerKey) throws IOException {
+    if (keyPair == null) {
+      throw new IOException(PeerKeys.TLS_REQUIRED);
+    }
     try {
       KeyAgreement agreement = KeyAgreement.getInstance(ALGORITHM);
       agreement.init(keyPair.getPrivate());

@@ -70,9 +70,10 @@ public final class PeerKeys {
   private final Set<FrameSocket> plaintextSockets = new HashSet<>();
 
   /** Running and successful lookups by object name, which includes the epoch. */
-  private final Map<String, Future<@Nullable PeerKeyRecord>> lookups = new HashMap<>();
+  private final Map<String, Promise<@Nullable ByteString>> lookups = new HashMap<>();
 
-  private final Queue<Runnable> waitingLookups = new ArrayDeque<>();
+  private final Queue<WaitingLookup> waitingLookups = new ArrayDeque<>();
+  private final PeerKeyListing listing;
   private int runningLookupCount;
   private boolean refreshing;
   private boolean refreshRequested;
@@ -83,14 +84,17 @@ public final class PeerKeys {
   /** The time of the latest sign of a rotation. */
   private volatile long rotationNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
+  private record WaitingLookup(String name, Promise<@Nullable ByteString> promise) {}
+
   private PeerKeys(
       EventLoop loop, ObjectStore store, ClusterRecord cluster, SslProvider tlsProvider) {
     this.loop = loop;
     this.store = store;
     this.cluster = cluster;
     this.tlsProvider = tlsProvider;
-    identity = new PeerIdentity(cluster.getPeerKeyEpoch(), tlsProvider);
+    identity = new PeerIdentity(cluster.getPeerKeyEpoch(), tlsProvider, isTlsRequired());
     client = new StoreClient(store, loop, () -> !closed);
+    listing = new PeerKeyListing(client, this::runOnNetworkThread, this::addListedKey);
   }
 
   /** Creates this process's key and publishes it. Blocks, so not on the event loop. */
@@ -122,19 +126,20 @@ public final class PeerKeys {
   }
 
   /**
-   * Returns the published record of {@code peerKey} or null, after one GET if it is not yet known.
-   * The next rotation closes {@code socket}, on which the key was presented.
+   * Returns the hash of the certificate that is published with {@code peerKey}, after one GET if it
+   * is not yet known. It is empty for release 0.2.0, and null for a key that is not published. The
+   * next rotation closes {@code socket}, on which the key was presented.
    */
-  Future<@Nullable PeerKeyRecord> findRecord(ByteString peerKey, FrameSocket socket) {
-    if (peerKey.size() != PeerIdentity.PUBLIC_KEY_BYTES) {
+  Future<@Nullable ByteString> findCertificateHash(ByteString peerKey, FrameSocket socket) {
+    if (peerKey.size() != PeerIdentity.PUBLIC_KEY_BYTES && peerKey.size() != PeerTls.HASH_BYTES) {
       return Future.succeededFuture();
     }
     sockets.add(socket);
     socket.getCloseReason().onSuccess(reason -> sockets.remove(socket));
     String name = ObjectNames.getPeerKeyName(identity.epoch, peerKey);
-    Future<@Nullable PeerKeyRecord> known = lookups.get(name);
+    Promise<@Nullable ByteString> known = lookups.get(name);
     if (known != null) {
-      return known;
+      return known.future();
     }
     if (waitingLookups.size() >= MAX_WAITING_LOOKUP_COUNT) {
       return Future.succeededFuture();
@@ -142,9 +147,9 @@ public final class PeerKeys {
     if (lookups.size() >= PeerIdentity.MAX_CACHED_KEY_COUNT) {
       lookups.clear();
     }
-    Promise<@Nullable PeerKeyRecord> lookup = Promise.promise();
-    lookups.put(name, lookup.future());
-    waitingLookups.add(() -> getObject(name, result -> finishLookup(name, lookup, result)));
+    Promise<@Nullable ByteString> lookup = Promise.promise();
+    lookups.put(name, lookup);
+    waitingLookups.add(new WaitingLookup(name, lookup));
     startLookup();
     return lookup.future();
   }
@@ -197,21 +202,36 @@ public final class PeerKeys {
   }
 
   private void startLookup() {
-    if (runningLookupCount < MAX_RUNNING_LOOKUP_COUNT && !waitingLookups.isEmpty()) {
-      runningLookupCount++;
-      waitingLookups.remove().run();
+    while (runningLookupCount < MAX_RUNNING_LOOKUP_COUNT && !waitingLookups.isEmpty()) {
+      WaitingLookup lookup = waitingLookups.remove();
+      if (!lookup.promise().future().isComplete()) {
+        runningLookupCount++;
+        getObject(lookup.name(), result -> finishLookup(lookup.name(), lookup.promise(), result));
+      }
     }
   }
 
-  private void finishLookup(
-      String name, Promise<@Nullable PeerKeyRecord> lookup, GetResult result) {
+  private void finishLookup(String name, Promise<@Nullable ByteString> lookup, GetResult result) {
     runningLookupCount--;
     startLookup();
+    if (lookup.future().isComplete()) {
+      return;
+    }
     PeerKeyRecord record = result instanceof Found found ? decodeRecord(name, found) : null;
     if (record == null) {
       lookups.remove(name);
+      lookup.complete(null);
+      return;
     }
-    lookup.complete(record);
+    ByteString certificate = record.getCertificate();
+    if (record.getPublicKey().size() == PeerTls.HASH_BYTES) {
+      listing.recordRead(identity.epoch, System.nanoTime());
+    }
+    lookup.complete(certificate.isEmpty() ? certificate : PeerTls.hashCertificate(certificate));
+  }
+
+  private void addListedKey(String name, ByteString certificateHash) {
+    lookups.computeIfAbsent(name, unused -> Promise.promise()).tryComplete(certificateHash);
   }
 
   /** Returns null for a damaged object, which its owner replaces after the refusal. */
@@ -229,7 +249,7 @@ public final class PeerKeys {
     if (isTlsRequired()) {
       List.copyOf(plaintextSockets).forEach(socket -> socket.close(TLS_REQUIRED));
     }
-    PeerIdentity next = epoch == identity.epoch ? identity : new PeerIdentity(epoch, tlsProvider);
+    PeerIdentity next = epoch == identity.epoch ? identity : new PeerIdentity(epoch, tlsProvider, isTlsRequired());
     getObject(
         next.getObjectName(),
         result -> {

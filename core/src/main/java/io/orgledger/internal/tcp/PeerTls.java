@@ -1,5 +1,7 @@
 package io.orgledger.internal.tcp;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -27,6 +29,8 @@ final class PeerTls {
   /** BoringSSL where its native library loads, and otherwise the JDK's implementation. */
   static final SslProvider DEFAULT_PROVIDER = SslContext.defaultServerProvider();
 
+  static final int HASH_BYTES = 32;
+
   /** In the DER encoding. */
   final ByteString certificate;
 
@@ -34,7 +38,7 @@ final class PeerTls {
   private final SslContext initiatorContext;
 
   /** Has an entry for each handshake in progress. */
-  private final Map<SSLEngine, ByteString> pinnedCertificates = new HashMap<>();
+  private final Map<SSLEngine, ByteString> pinnedHashes = new HashMap<>();
 
   /** Generates a key and its certificate. */
   PeerTls(SslProvider provider) {
@@ -57,13 +61,22 @@ final class PeerTls {
     }
   }
 
-  /** Completes once the other side has proven that it has the key of {@code peerCertificate}. */
-  Future<Void> startTls(FrameSocket socket, boolean isInitiator, ByteString peerCertificate) {
+  static ByteString hashCertificate(ByteString encoded) {
+    try {
+      return ByteString.copyFrom(
+          MessageDigest.getInstance("SHA-256").digest(encoded.toByteArray()));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("peers need a security provider for SHA-256", e);
+    }
+  }
+
+  /** Completes once the other side has proven that it has the key of that certificate. */
+  Future<Void> startTls(FrameSocket socket, boolean isInitiator, ByteString certificateHash) {
     SslHandler handler =
         (isInitiator ? initiatorContext : acceptorContext).newHandler(ByteBufAllocator.DEFAULT);
     SSLEngine engine = handler.engine();
-    pinnedCertificates.put(engine, peerCertificate);
-    handler.handshakeFuture().addListener(unused -> pinnedCertificates.remove(engine));
+    pinnedHashes.put(engine, certificateHash);
+    handler.handshakeFuture().addListener(unused -> pinnedHashes.remove(engine));
     return socket.startTls(handler);
   }
 
@@ -90,7 +103,7 @@ final class PeerTls {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
         throws CertificateException {
-      if (!ByteString.copyFrom(chain[0].getEncoded()).equals(pinnedCertificates.get(engine))) {
+      if (!hashCertificate(ByteString.copyFrom(chain[0].getEncoded())).equals(pinnedHashes.get(engine))) {
         throw new CertificateException("the certificate is not the one that the peer published");
       }
     }

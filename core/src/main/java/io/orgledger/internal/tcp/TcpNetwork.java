@@ -192,6 +192,12 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public boolean isConnecting(String address) {
+    Connection<PeerMessage> connection = connectionsByAddress.get(address);
+    return connection != null && !connection.hasConnected();
+  }
+
+  @Override
   public boolean isRotatingKeys() {
     return peerKeys.isRotating();
   }

@@ -1,5 +1,7 @@
 package io.orgledger.internal.upgrade;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Metrics;
@@ -35,6 +37,13 @@ public final class FeatureLevelMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeatureLevelMonitor.class);
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final int POLL_INTERVAL_TICKS = 10;
+
+  /**
+   * A replica reads the member objects of only this many members, or the GETs of a start would grow
+   * with the square of the fleet. One replica suffices to fence a member or to stop a rise, and the
+   * pings after a join tell the releases of all members that could allow one.
+   */
+  private static final int SUCCESSOR_COUNT = 8;
 
   private final Scheduler scheduler;
   private final StoreClient store;
@@ -78,11 +87,21 @@ public final class FeatureLevelMonitor {
     releases.retainMembers(view.get());
     List<Member> members = listLiveMembers();
     List<Member> silentMembers =
-        members.stream().filter(member -> releases.findRelease(member) == null).toList();
+        selectSuccessors(members).filter(member -> releases.findRelease(member) == null).toList();
     List<Member> unread =
         silentMembers.stream().filter(member -> silentLogIds.contains(member.logId())).toList();
     silentLogIds = silentMembers.stream().map(Member::logId).collect(Collectors.toSet());
     readReleases(unread.iterator());
+  }
+
+  /** Returns the next members after this replica in the cyclic order of names. */
+  private Stream<Member> selectSuccessors(List<Member> members) {
+    return members.stream()
+        .sorted(
+            Comparator.comparing(
+                    (Member member) -> member.name().compareTo(releases.getOwnName()) < 0)
+                .thenComparing(Member::name))
+        .limit(1 + SUCCESSOR_COUNT);
   }
 
   private List<Member> listLiveMembers() {

@@ -53,6 +53,11 @@ public final class FeatureLevelNetwork implements Network {
   }
 
   @Override
+  public boolean isConnecting(String address) {
+    return network.isConnecting(address);
+  }
+
+  @Override
   public boolean isRotatingKeys() {
     return network.isRotatingKeys();
   }

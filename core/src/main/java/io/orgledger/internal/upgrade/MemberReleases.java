@@ -43,6 +43,10 @@ public final class MemberReleases {
     }
   }
 
+  String getOwnName() {
+    return ownName;
+  }
+
   ReleaseInfo getOwnRelease() {
     return ownRelease;
   }

@@ -114,7 +114,7 @@ final class FakeReplica implements MembershipLifecycle.Host {
   }
 
   @Override
-  public void onViewLoaded() {}
+  public void onReadyForRequests() {}
 
   @Override
   public void closeLog() {

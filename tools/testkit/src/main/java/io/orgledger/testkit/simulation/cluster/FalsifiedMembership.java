@@ -172,8 +172,8 @@ final class FalsifiedMembership implements MembershipLifecycle {
     }
 
     @Override
-    public void onViewLoaded() {
-      engine.onViewLoaded();
+    public void onReadyForRequests() {
+      engine.onReadyForRequests();
     }
 
     @Override
