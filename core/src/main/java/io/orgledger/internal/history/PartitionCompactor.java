@@ -19,9 +19,11 @@ final class PartitionCompactor {
   private static final int READ_AHEAD_DIVISOR = 2;
 
   private final HistorySettings settings;
+  private final SpanningSections spanningSections;
 
   PartitionCompactor(HistorySettings settings) {
     this.settings = settings;
+    spanningSections = new SpanningSections(settings.stepBytes() / 2);
   }
 
   /** Adds the closed records after the manifest's end as one run. Reports whether time advanced. */
@@ -33,6 +35,7 @@ final class PartitionCompactor {
         listing,
         update.base,
         range,
+        spanningSections,
         tail -> {
           if (tail.endTime() <= afterTime) {
             callback.accept(false);

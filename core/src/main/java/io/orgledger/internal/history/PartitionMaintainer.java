@@ -111,11 +111,14 @@ final class PartitionMaintainer {
             .anyMatch(interval -> interval.getHasErasure() && IntervalListing.hasContent(interval));
   }
 
-  /** Returns whether a merge is running, or {@code intervals} fill most of a step. */
+  /**
+   * Returns whether a merge is running, or {@code intervals} fill most of a step. The objects that
+   * span the manifest's end do not count, since every log has one after each step.
+   */
   boolean hasBacklog(List<Interval> intervals) {
     long pendingBytes =
         intervals.stream()
-            .filter(interval -> interval.getEndTime() > stored.manifest().getEndTime())
+            .filter(interval -> interval.getAfterTime() >= stored.manifest().getEndTime())
             .mapToLong(interval -> IntervalListing.getSectionLength(interval, stored.partition()))
             .sum();
     return stored.manifest().hasMerge() || pendingBytes >= settings.stepBytes() / 4 * 3L;

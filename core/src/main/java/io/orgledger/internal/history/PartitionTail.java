@@ -41,6 +41,17 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
       StoredManifest stored,
       Range range,
       ArchiveTask.Callback<PartitionTail> callback) {
+    load(task, listing, stored, range, new SpanningSections(/* maxBytes= */ 0), callback);
+  }
+
+  /** Takes sections from {@code spanning}, and leaves there those that the next step needs. */
+  static void load(
+      ArchiveTask task,
+      IntervalListing listing,
+      StoredManifest stored,
+      Range range,
+      SpanningSections spanning,
+      ArchiveTask.Callback<PartitionTail> callback) {
     long manifestTime = stored.manifest().getEndTime();
     int partition = stored.partition();
     long endTime = Math.min(range.maxEndTime(), listing.computeClosedTime(manifestTime, Set.of()));
@@ -71,11 +82,19 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
     task.<Interval, StoredBlocks>mapAll(
         selected,
         task.computeConcurrency(pending.size()),
-        (interval, onRead) -> readSection(task, interval, partition, placeholders, onRead),
+        (interval, onRead) -> {
+          StoredBlocks section = spanning.findSection(interval);
+          if (section == null) {
+            readSection(task, interval, partition, placeholders, onRead);
+          } else {
+            onRead.accept(section);
+          }
+        },
         sections -> {
           long closedTime = listing.computeClosedTime(manifestTime, placeholders);
-          callback.accept(
-              new PartitionTail(Math.min(selectedTime, closedTime), closedTime, sections));
+          long tailEndTime = Math.min(selectedTime, closedTime);
+          spanning.replaceSections(selected, sections, tailEndTime);
+          callback.accept(new PartitionTail(tailEndTime, closedTime, sections));
         });
   }
 

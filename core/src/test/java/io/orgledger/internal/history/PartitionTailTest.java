@@ -31,6 +31,28 @@ class PartitionTailTest {
   @Test
   void advancesFasterThanLogsWrite() {
     IntervalListing listing = putIntervals();
+    long afterTime = 2 * INTERVAL_MICROS;
+
+    PartitionTail tail = loadStep(listing, afterTime, new SpanningSections(/* maxBytes= */ 0));
+
+    assertThat(tail.endTime() - afterTime).isBetween(4_000_000L, INTERVAL_MICROS);
+  }
+
+  @Test
+  void takesTheSectionsThatSpanTwoStepsFromMemory() {
+    IntervalListing listing = putIntervals();
+    var spanning = new SpanningSections((long) LOG_COUNT * SECTION.size());
+    PartitionTail first = loadStep(listing, 2 * INTERVAL_MICROS, spanning);
+    PartitionTail expected = loadStep(listing, first.endTime(), new SpanningSections(0));
+
+    first.sections().forEach(section -> objects.remove(section.objectName()));
+
+    assertThat(expected.sections()).containsAnyElementsOf(first.sections());
+    assertThat(loadStep(listing, first.endTime(), spanning)).isEqualTo(expected);
+  }
+
+  private PartitionTail loadStep(
+      IntervalListing listing, long afterTime, SpanningSections spanning) {
     var store =
         new InMemoryObjectStore(
             objects, task -> scheduler.schedule(GET_LATENCY.toNanos(), task), 1000);
@@ -41,16 +63,13 @@ class PartitionTailTest {
             failure -> {
               throw new AssertionError(failure.reason());
             });
-    long afterTime = 2 * INTERVAL_MICROS;
     var range =
         new PartitionTail.Range(afterTime, Long.MAX_VALUE, HistorySettings.DEFAULT.stepBytes());
     List<PartitionTail> tails = new ArrayList<>();
-
-    PartitionTail.load(task, listing, StoredManifest.ofAbsent(0), range, tails::add);
+    PartitionTail.load(task, listing, StoredManifest.ofAbsent(0), range, spanning, tails::add);
     scheduler.runFor(Duration.ofSeconds(4));
-
     assertThat(tails).hasSize(1);
-    assertThat(tails.get(0).endTime() - afterTime).isBetween(4_000_000L, INTERVAL_MICROS);
+    return tails.get(0);
   }
 
   private IntervalListing putIntervals() {
