@@ -1,5 +1,7 @@
 package io.orgledger.internal.membership;
 
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.proto.AdvertisementUpdate;
 import static io.orgledger.internal.peer.TickClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -47,6 +49,7 @@ final class Gossip {
   private final Throttle loadClassThrottle;
   private final Metrics.Counter syncCounter;
   private final Map<Long, Member> pendingChanges = new LinkedHashMap<>();
+  private final Map<Long, Advertisement> pendingLoadClasses = new LinkedHashMap<>();
 
   /** Members known only from a listing; their announcement must still be passed on. */
   private final Set<Long> unannouncedLogIds = new HashSet<>();
@@ -91,11 +94,20 @@ final class Gossip {
   }
 
   void flushChanges() {
-    if (pendingChanges.isEmpty()) {
+    if (pendingChanges.isEmpty() && pendingLoadClasses.isEmpty()) {
       return;
     }
-    MemberUpdates updates = buildUpdates(MemberUpdates.Kind.GOSSIP, pendingChanges.values());
+    MemberUpdates.Builder builder =
+        buildUpdates(MemberUpdates.Kind.GOSSIP, pendingChanges.values()).toBuilder();
+    pendingLoadClasses.forEach(
+        (logId, advertisement) ->
+            builder.addAdvertisements(
+                AdvertisementUpdate.newBuilder()
+                    .setLogId(logId)
+                    .setAdvertisement(MemberCodec.toRecord(advertisement))));
+    MemberUpdates updates = builder.build();
     pendingChanges.clear();
+    pendingLoadClasses.clear();
     for (Member peer : overlay.getPeers()) {
       // While its log opens, a replica may know that log as another member.
       if (!peer.address().equals(localMember.getMember().address())) {
@@ -143,6 +155,16 @@ final class Gossip {
         spreadChange(fact);
       }
     }
+    for (AdvertisementUpdate update : updates.getAdvertisementsList()) {
+      Member known = table.findMember(update.getLogId());
+      // Each change arrives from about eight peers.
+      if (known != null
+          && update.getAdvertisement().getRevision() > known.advertisement().revision()) {
+        table.merge(
+            known.withAdvertisement(MemberCodec.fromRecord(update.getAdvertisement())),
+            MemberTable.Source.PEER);
+      }
+    }
     if (updates.getKind() != MemberUpdates.Kind.GOSSIP) {
       hasStatesOfFleet |= provesKnownStates(sender);
     }
@@ -180,7 +202,7 @@ final class Gossip {
       // The fleet has these states already.
       unannouncedLogIds.remove(member.logId());
     } else if (source == MemberTable.Source.PEER_LOAD_CLASS) {
-      pendingChanges.put(member.logId(), member);
+      pendingLoadClasses.put(member.logId(), member.advertisement());
       loadClassThrottle.requestRun();
     } else if (source != MemberTable.Source.LISTING) {
       spreadChange(member);
