@@ -31,7 +31,13 @@ public final class LocalHealthSignals {
   private static final long MIN_PAUSED_NANOS = PAUSE_WINDOW_NANOS / 4;
 
   /** With the 3 to 5 s of the trials, a fault of an unused shard is found within 10 s. */
-  private static final int IDLE_SHARD_TICKS = 30;
+  private static final int MIN_IDLE_SHARD_TICKS = 30;
+
+  /**
+   * With many shards the probes are this far apart. A larger fleet has more shards, so a fixed
+   * interval would make their rate grow with its square.
+   */
+  private static final int IDLE_TICKS_PER_SHARD = 7;
 
   /** Averages over about 5 s. */
   private static final double LATE_TICK_WEIGHT = 0.02;
@@ -57,6 +63,7 @@ public final class LocalHealthSignals {
   private final LongSupplier commitStallNanos;
   private final Supplier<@Nullable FailedCommit> secondaryFailure;
   private final long overdueNanos;
+  private final int idleShardTicks;
   private final List<ShardState> shards = new ArrayList<>();
   private final Queue<Pause> pauses = new ArrayDeque<>();
   private long totalPausedNanos;
@@ -81,8 +88,12 @@ public final class LocalHealthSignals {
     overdueNanos = clock.suspicionTicks * clock.tickNanos;
     totalPausedNanos = scheduler.getPausedNanos();
     lastTickNanos = scheduler.getNanos();
-    for (int index = 0; index < store.getShardCount(); index++) {
-      shards.add(new ShardState());
+    int shardCount = store.getShardCount();
+    idleShardTicks = Math.max(MIN_IDLE_SHARD_TICKS, IDLE_TICKS_PER_SHARD * shardCount);
+    for (int index = 0; index < shardCount; index++) {
+      ShardState state = new ShardState();
+      state.idleTickCount = (long) index * (idleShardTicks - MIN_IDLE_SHARD_TICKS) / shardCount;
+      shards.add(state);
     }
   }
 
@@ -100,7 +111,7 @@ public final class LocalHealthSignals {
     for (int index = 0; index < shards.size(); index++) {
       ShardState state = shards.get(index);
       updateShard(state, store.getShard(index), nowNanos);
-      if (++state.idleTickCount == IDLE_SHARD_TICKS) {
+      if (++state.idleTickCount == idleShardTicks) {
         ShardProbe.sendRead(store, index);
       }
     }
