@@ -2,6 +2,7 @@ package io.orgledger.client;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.bucket.BlockingShard;
 import io.orgledger.internal.engine.ReplicaProtocol;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.placement.Member;
@@ -35,7 +36,8 @@ public final class ScriptedReplica implements ReplicaProtocol {
         PeerKeys.publish(
             loop,
             new InMemoryObjectStore(new TreeMap<>(), loop, 1),
-            ClusterRecord.newBuilder().setClusterId(clusterName.hashCode()).build());
+            ClusterRecord.newBuilder().setClusterId(clusterName.hashCode()).build(),
+            BlockingShard.DEFAULT_RETRY_TIMEOUT);
     TcpNetwork network =
         TcpNetwork.bind(loop, host + ":0", keys, null, new Metrics(), new MemoryBudget(320 << 20));
     member =

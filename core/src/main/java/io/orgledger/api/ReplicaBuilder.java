@@ -480,7 +480,8 @@ public final class ReplicaBuilder {
             tls,
             settings.application(),
             missingCommandsAllowed,
-            NetworkedEnvironment.createClientAccess(settings.application(), apiToken, adminToken)));
+            NetworkedEnvironment.createClientAccess(settings.application(), apiToken, adminToken),
+            settings.startTimeout()));
   }
 
   ReplicaSettings createSettings() {

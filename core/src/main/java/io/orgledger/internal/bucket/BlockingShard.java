@@ -1,9 +1,11 @@
 package io.orgledger.internal.bucket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Backoff;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -24,10 +26,12 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +45,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlockingShard {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockingShard.class);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
-  private static final long RETRY_TIMEOUT_NANOS = SECONDS.toNanos(20);
+  public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Replicas that start together must not keep an overloaded shard overloaded. */
+  private static final Backoff RETRY_BACKOFF_NANOS =
+      new Backoff(MILLISECONDS.toNanos(100), SECONDS.toNanos(1));
 
   /** Exceeds the store's own timeout, and only expires if the event loop has stopped. */
   private static final long CALLBACK_TIMEOUT_SECONDS = 30;
@@ -51,11 +58,18 @@ public final class BlockingShard {
 
   private final ObjectStore store;
   private final String description;
+  private final long retryTimeoutNanos;
 
   /** A decoded {@code cluster} object. */
   record StoredRecord(ClusterRecord record, String etag, boolean isFormat1) {}
 
   public BlockingShard(ObjectStore store, String description) {
+    this(store, description, DEFAULT_RETRY_TIMEOUT);
+  }
+
+  /** Retries each request for up to {@code retryTimeout}. */
+  public BlockingShard(ObjectStore store, String description, Duration retryTimeout) {
+    retryTimeoutNanos = NANOSECONDS.convert(retryTimeout);
     this.store = store;
     this.description = description;
   }
@@ -234,7 +248,7 @@ public final class BlockingShard {
   private <T> T retryRequest(String action, Consumer<Consumer<T>> request) {
     long startNanos = System.nanoTime();
     String fullAction = action + " in " + description;
-    while (true) {
+    for (int retryCount = 0; ; retryCount++) {
       CompletableFuture<T> future = new CompletableFuture<>();
       request.accept(future::complete);
       T result =
@@ -243,11 +257,12 @@ public final class BlockingShard {
         return result;
       }
       if (failure.kind() == FailureKind.PERMANENT
-          || System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS
+          || System.nanoTime() - startNanos > retryTimeoutNanos
           || Thread.currentThread().isInterrupted()) {
         throw Futures.newFailure("cannot " + fullAction + ": " + failure.reason());
       }
-      LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      LockSupport.parkNanos(
+          RETRY_BACKOFF_NANOS.sampleDelay(retryCount, ThreadLocalRandom.current()));
     }
   }
 }

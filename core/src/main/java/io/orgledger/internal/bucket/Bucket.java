@@ -15,6 +15,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Standbys;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -51,7 +52,7 @@ public final class Bucket {
   }
 
   private Bucket(EventLoop loop, StoreLocation location, Metrics metrics, Access access) {
-    this(loop, location, metrics, access, FeatureLevel.LATEST);
+    this(loop, location, metrics, access, FeatureLevel.LATEST, BlockingShard.DEFAULT_RETRY_TIMEOUT);
   }
 
   private Bucket(
@@ -59,7 +60,8 @@ public final class Bucket {
       StoreLocation location,
       Metrics metrics,
       Access access,
-      FeatureLevel initialLevel) {
+      FeatureLevel initialLevel,
+      Duration retryTimeout) {
     this.location = location;
     location.getShards().forEach(Bucket::checkRegional);
     checkDistinctZones(location.getZonalBuckets());
@@ -68,7 +70,7 @@ public final class Bucket {
     for (StoreLocation.Shard shard : location.getShards()) {
       HttpObjectStore shardStore = openShard(loop, shard, metrics);
       stores.add(shardStore);
-      shards.add(new BlockingShard(shardStore, shard.toString()));
+      shards.add(new BlockingShard(shardStore, shard.toString(), retryTimeout));
     }
 
     // A mistyped location is refused before anything is written to it.
@@ -112,8 +114,16 @@ public final class Bucket {
    * earlier format. Creates a missing cluster only in a store on loopback.
    */
   public static Bucket open(EventLoop loop, StoreLocation location, Metrics metrics) {
+    return open(loop, location, metrics, BlockingShard.DEFAULT_RETRY_TIMEOUT);
+  }
+
+  /** Opens a cluster for writing, and retries each request for up to {@code retryTimeout}. */
+  public static Bucket open(
+      EventLoop loop, StoreLocation location, Metrics metrics, Duration retryTimeout) {
     Access access = location.isLoopback() ? Access.CREATE : Access.PROBE;
-    return new Bucket(loop, location, metrics, access).checkWritable().upgradeFormat(loop);
+    return new Bucket(loop, location, metrics, access, FeatureLevel.LATEST, retryTimeout)
+        .checkWritable()
+        .upgradeFormat(loop);
   }
 
   /** Like {@link #open}, but creates a missing cluster in any store. */
@@ -123,7 +133,8 @@ public final class Bucket {
 
   /** Creates a missing cluster at {@code level}, and leaves an existing one as it is. */
   public static Bucket initialize(EventLoop loop, StoreLocation location, FeatureLevel level) {
-    return new Bucket(loop, location, new Metrics(), Access.CREATE, level);
+    return new Bucket(
+        loop, location, new Metrics(), Access.CREATE, level, BlockingShard.DEFAULT_RETRY_TIMEOUT);
   }
 
   /** Opens an existing cluster, and raises it to the latest feature level. */

@@ -7,6 +7,7 @@ import io.orgledger.api.StoreLocation;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.bucket.BlockingShard;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.bucket.PromotionWatch;
 import io.orgledger.internal.loop.EventLoop;
@@ -19,8 +20,11 @@ import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,6 +43,7 @@ public final class NetworkedEnvironment implements Environment {
   private final Application application;
   private final boolean missingCommandsAllowed;
   private final ClientAccess clientAccess;
+  private final Duration retryTimeout;
 
   /** Validates the addresses; an advertised port of 0 stands for the port that gets bound. */
   public NetworkedEnvironment(
@@ -49,7 +54,13 @@ public final class NetworkedEnvironment implements Environment {
       @Nullable TlsSettings tls,
       Application application,
       boolean missingCommandsAllowed,
-      ClientAccess clientAccess) {
+      ClientAccess clientAccess,
+      Duration startTimeout) {
+    // A shard that keeps failing is named in the error if its retries end before the start does.
+    retryTimeout =
+        Collections.max(
+            List.of(
+                BlockingShard.DEFAULT_RETRY_TIMEOUT, startTimeout.dividedBy(10).multipliedBy(9)));
     this.location = location;
     this.listenAddress = listenAddress;
     this.tls = tls;
@@ -109,12 +120,12 @@ public final class NetworkedEnvironment implements Environment {
 
   @Override
   public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
-    Bucket bucket = Bucket.open(loop, location, metrics);
+    Bucket bucket = Bucket.open(loop, location, metrics, retryTimeout);
     var promotions = new PromotionWatch(loop, location);
     promotions.checkStandbys(bucket);
     ApplicationCheck.registerCommands(bucket, application, missingCommandsAllowed);
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
-    PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord());
+    PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord(), retryTimeout);
     TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics, memory);
     int port = advertised.port() == 0 ? network.getPort() : advertised.port();
     return new Adapters(

@@ -1,7 +1,5 @@
 package io.orgledger.internal.membership;
 
-import io.orgledger.internal.placement.Advertisement;
-import io.orgledger.internal.proto.AdvertisementUpdate;
 import static io.orgledger.internal.peer.TickClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,7 +13,9 @@ import io.orgledger.internal.peer.Overlay;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.peer.Throttle;
 import io.orgledger.internal.peer.TickClock;
+import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.AdvertisementUpdate;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.proto.MemberUpdates;
 import io.orgledger.internal.proto.PeerMessage;

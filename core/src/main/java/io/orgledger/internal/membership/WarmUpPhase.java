@@ -1,14 +1,14 @@
 package io.orgledger.internal.membership;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.OwnershipMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 

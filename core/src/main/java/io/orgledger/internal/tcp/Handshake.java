@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeProof;
 import io.orgledger.internal.proto.HandshakeResult;
-import io.orgledger.internal.proto.PeerKeyRecord;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.List;
@@ -133,10 +132,7 @@ final class Handshake {
             result ->
                 socket
                     .whileOpen(published)
-                    .compose(
-                        hash ->
-                            identity.tls.startTls(
-                                socket, /* isInitiator= */ true, hash))
+                    .compose(hash -> identity.tls.startTls(socket, /* isInitiator= */ true, hash))
                     .map(result.getClusterId()))
         .onFailure(refusal -> keys.recordRefusal());
   }

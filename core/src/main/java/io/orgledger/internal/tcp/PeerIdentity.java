@@ -1,6 +1,5 @@
 package io.orgledger.internal.tcp;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.SslProvider;
 import io.orgledger.internal.proto.PeerKeyRecord;
@@ -15,6 +14,7 @@ import java.security.spec.X509EncodedKeySpec;
 import java.util.HashMap;
 import java.util.Map;
 import javax.crypto.KeyAgreement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's keys for one epoch. The private ones never leave the process. {@link #publicKey}

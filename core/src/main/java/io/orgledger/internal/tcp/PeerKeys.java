@@ -23,6 +23,7 @@ import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,15 +99,20 @@ public final class PeerKeys {
   }
 
   /** Creates this process's key and publishes it. Blocks, so not on the event loop. */
-  public static PeerKeys publish(EventLoop loop, ObjectStore store, ClusterRecord cluster) {
-    return publish(loop, store, cluster, PeerTls.DEFAULT_PROVIDER);
+  public static PeerKeys publish(
+      EventLoop loop, ObjectStore store, ClusterRecord cluster, Duration retryTimeout) {
+    return publish(loop, store, cluster, retryTimeout, PeerTls.DEFAULT_PROVIDER);
   }
 
   static PeerKeys publish(
-      EventLoop loop, ObjectStore store, ClusterRecord cluster, SslProvider tlsProvider) {
+      EventLoop loop,
+      ObjectStore store,
+      ClusterRecord cluster,
+      Duration retryTimeout,
+      SslProvider tlsProvider) {
     PeerKeys keys = new PeerKeys(loop, store, cluster, tlsProvider);
     PeerIdentity identity = keys.identity;
-    new BlockingShard(store, "the store")
+    new BlockingShard(store, "the store", retryTimeout)
         .putObject(identity.getObjectName(), identity.encodeObject(), PutCondition.NONE);
     loop.execute(keys::schedulePoll);
     return keys;
@@ -249,7 +255,8 @@ public final class PeerKeys {
     if (isTlsRequired()) {
       List.copyOf(plaintextSockets).forEach(socket -> socket.close(TLS_REQUIRED));
     }
-    PeerIdentity next = epoch == identity.epoch ? identity : new PeerIdentity(epoch, tlsProvider, isTlsRequired());
+    PeerIdentity next =
+        epoch == identity.epoch ? identity : new PeerIdentity(epoch, tlsProvider, isTlsRequired());
     getObject(
         next.getObjectName(),
         result -> {

@@ -1,7 +1,5 @@
 package io.orgledger.internal.tcp;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -13,6 +11,8 @@ import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.Future;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
@@ -103,7 +103,8 @@ final class PeerTls {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
         throws CertificateException {
-      if (!hashCertificate(ByteString.copyFrom(chain[0].getEncoded())).equals(pinnedHashes.get(engine))) {
+      if (!hashCertificate(ByteString.copyFrom(chain[0].getEncoded()))
+          .equals(pinnedHashes.get(engine))) {
         throw new CertificateException("the certificate is not the one that the peer published");
       }
     }

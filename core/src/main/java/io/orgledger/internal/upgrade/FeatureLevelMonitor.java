@@ -1,7 +1,5 @@
 package io.orgledger.internal.upgrade;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Metrics;
@@ -16,12 +14,14 @@ import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.Release;
 import io.orgledger.internal.store.StoreClient;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,5 @@
 package io.orgledger.internal.membership;
 
-import io.orgledger.internal.placement.Advertisement;
-import io.orgledger.internal.placement.LoadClass;
-import io.orgledger.internal.proto.MemberUpdates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.ManualScheduler;
@@ -14,7 +11,10 @@ import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Overlay;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.peer.TickClock;
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.MemberUpdates;
 import io.orgledger.internal.proto.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;

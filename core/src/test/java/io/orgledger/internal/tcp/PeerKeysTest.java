@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.bucket.BlockingShard;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -22,11 +23,14 @@ import io.vertx.core.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +43,7 @@ class PeerKeysTest {
 
   private final NavigableMap<String, Found> bucket = new ConcurrentSkipListMap<>();
   private final List<Peer> peers = new ArrayList<>();
+  private ClusterRecord cluster = ClusterRecord.getDefaultInstance();
 
   @AfterEach
   void closePeers() {
@@ -144,6 +149,47 @@ class PeerKeysTest {
         .isEqualTo(first.keys.getIdentity().encodeObject());
   }
 
+  @Test
+  void listsTheKeysOfALargeFleet() throws Exception {
+    raiseFeatureLevel();
+    List<Peer> members = Stream.generate(() -> new Peer(true)).limit(20).toList();
+    Peer joiner = new Peer(true);
+    Peer reader = new Peer(/* canWrite= */ false);
+
+    for (Peer member : members) {
+      waitUntilDelivered(joiner, member);
+    }
+
+    assertThat(joiner.readNames)
+        .doesNotContainAnyElementsOf(
+            members.stream()
+                .skip(PeerKeyListing.READS_PER_LISTING + 1)
+                .map(member -> member.keys.getIdentity().getObjectName())
+                .toList());
+    reader.sendMessage(joiner);
+    assertThat(reader.events.take()).isEqualTo(FAILURE);
+    assertThat(joiner.events).doesNotContain(MESSAGE);
+  }
+
+  @Test
+  void connectsProcessesOfBothFeatureLevels() throws Exception {
+    Peer earlier = new Peer(true);
+    raiseFeatureLevel();
+    Peer later = new Peer(true);
+
+    waitUntilDelivered(earlier, later);
+    waitUntilDelivered(later, earlier);
+
+    PeerIdentity identity = later.keys.getIdentity();
+    assertThat(identity.publicKey).isEqualTo(PeerTls.hashCertificate(identity.tls.certificate));
+    assertThat(earlier.keys.getIdentity().publicKey.size())
+        .isEqualTo(PeerIdentity.PUBLIC_KEY_BYTES);
+  }
+
+  private void raiseFeatureLevel() {
+    cluster = ClusterRecord.newBuilder().setFeatureLevel(3).build();
+  }
+
   private static void waitUntilDelivered(Peer sender, Peer receiver) throws Exception {
     sender.sendMessage(receiver);
     while (!receiver.events.remove(MESSAGE)) {
@@ -173,12 +219,13 @@ class PeerKeysTest {
     final ObjectStore store = new InMemoryObjectStore(bucket, loop, 1000);
     final PeerKeys keys;
     final TcpNetwork network;
+    final Set<String> readNames = ConcurrentHashMap.newKeySet();
     volatile boolean canWrite;
 
     Peer(boolean canWrite) {
       this.canWrite = canWrite;
       peers.add(this);
-      keys = PeerKeys.publish(loop, this, ClusterRecord.getDefaultInstance());
+      keys = PeerKeys.publish(loop, this, cluster, BlockingShard.DEFAULT_RETRY_TIMEOUT);
       network =
           TcpNetwork.bind(
               loop, "127.0.0.1:0", keys, null, new Metrics(), new MemoryBudget(320 << 20));
@@ -201,6 +248,7 @@ class PeerKeysTest {
 
     @Override
     public void get(GetRequest request, Consumer<GetResult> callback) {
+      readNames.add(request.name());
       store.get(request, callback);
     }
 

@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.bucket.BlockingShard;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -79,7 +80,10 @@ final class PeerLinkBenchmark implements Network.Listener {
   private TcpNetwork openNetwork(TlsSettings tls) {
     PeerKeys keys =
         PeerKeys.publish(
-            loop, new InMemoryObjectStore(bucket, loop, 1000), ClusterRecord.getDefaultInstance());
+            loop,
+            new InMemoryObjectStore(bucket, loop, 1000),
+            ClusterRecord.getDefaultInstance(),
+            BlockingShard.DEFAULT_RETRY_TIMEOUT);
     TcpNetwork network =
         TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, new Metrics(), new MemoryBudget(320 << 20));
     network.setListener(this);

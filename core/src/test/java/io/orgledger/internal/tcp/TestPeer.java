@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.orgledger.api.TlsSettings;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.bucket.BlockingShard;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -52,6 +53,7 @@ final class TestPeer implements Network.Listener {
             loop,
             new InMemoryObjectStore(objects, loop::executeUrgently, 1000),
             ClusterRecord.getDefaultInstance(),
+            BlockingShard.DEFAULT_RETRY_TIMEOUT,
             provider);
     network = TcpNetwork.bind(loop, "127.0.0.1:0", keys, tls, metrics, memory);
     network.setListener(this);
