@@ -45,6 +45,9 @@ final class CheckpointWriter {
   /** Bounds the time of one event, and the heap of its unpacked items. */
   private static final int MAX_BATCH_ITEM_COUNT = 64 << 10;
 
+  /** Bounds the heap of the pages of ids that are written at once. */
+  private static final int MAX_ID_BATCH_BYTES = 4 << 20;
+
   private final String key;
   private final long round;
   private final Scheduler scheduler;
@@ -289,21 +292,57 @@ final class CheckpointWriter {
     rewrite.newPages.forEach(page -> pages.write(page, isAbandoned, writes::succeed, writes::fail));
   }
 
-  /** Writes the next page of ids as a run. */
+  /** Writes the next pages of ids in parallel, each as a run. */
   private void flushIds() {
-    int start = flushedIdCount;
-    if (start == capture.idCount()) {
+    int remainingCount = capture.idCount() - flushedIdCount;
+    if (remainingCount == 0) {
       finishFlush();
       return;
     }
-    int remainingCount = capture.idCount() - start;
     int runCount = (remainingCount - 1) / settings.idPageCount() + 1;
-    flushedIdCount += remainingCount / runCount;
-    IdRecords unsorted = capture.ids().copyRange(start, flushedIdCount);
-    scheduler.computeAsync(unsorted::sort, this::writeIdRun);
+    long pageBytes = (long) settings.idPageCount() * IdRecords.RECORD_BYTES;
+    int batchRunCount =
+        (int)
+            Math.max(
+                1,
+                Math.min(
+                    Math.min(runCount, TreeRewrite.MAX_BATCH_PAGE_COUNT),
+                    MAX_ID_BATCH_BYTES / pageBytes));
+    IdRun[] written = new IdRun[batchRunCount];
+    var writes =
+        new Countdown(
+            scheduler,
+            batchRunCount,
+            writeFailure -> {
+              if (writeFailure == null) {
+                runs.addAll(List.of(written));
+                flushIds();
+              } else {
+                failFlush(writeFailure);
+              }
+            });
+    for (int index = 0; index < batchRunCount; index++) {
+      int start = flushedIdCount;
+      flushedIdCount += (capture.idCount() - start) / (runCount - index);
+      int runIndex = index;
+      Consumer<IdRun> onRunWritten =
+          run -> {
+            written[runIndex] = run;
+            writtenPages.addAll(PageAddress.listFilters(key, run));
+            writes.succeed();
+          };
+      scheduler.computeAsync(
+          capture.ids().copyRange(start, flushedIdCount)::sort,
+          sorted ->
+              writeIdRun(sorted, /* followsLastRun= */ runIndex == 0, onRunWritten, writes::fail));
+    }
   }
 
-  private void writeIdRun(IdRecords sorted) {
+  private void writeIdRun(
+      IdRecords sorted,
+      boolean followsLastRun,
+      Consumer<IdRun> onRunWritten,
+      Consumer<PageFailure> onRunFailed) {
     IdRunWriter writer =
         new IdRunWriter(
             key,
@@ -312,13 +351,9 @@ final class CheckpointWriter {
             scheduler,
             pages,
             settings,
-            run -> {
-              runs.add(run);
-              writtenPages.addAll(PageAddress.listFilters(key, run));
-              flushIds();
-            },
-            this::failFlush);
-    if (canExtendLastRun(sorted)) {
+            onRunWritten,
+            onRunFailed);
+    if (followsLastRun && canExtendLastRun(sorted)) {
       IdRun extended = runs.remove(runs.size() - 1);
       writer.addRun(extended);
       dropRun(extended);
