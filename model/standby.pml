@@ -8,8 +8,8 @@
  * start, and replica 1 may join at any time. A step that reads and later writes stands for a process that pauses between.
  * The closed time (closure.pml), delayed puts (upload.pml, archive.pml) and imports are not modeled.
  *
- * The model assumes that a replica reads the cluster object and puts its member object at once, and that one whose log
- * was sealed before it knew of the standby saves no write in a head afterwards.
+ * Key 0 may be unreadable for a while, so that it is stored as missing. The model assumes that a replica whose log was
+ * sealed before it knew of the standby saves no write in a head afterwards.
  *
  * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
  */
@@ -29,7 +29,7 @@
 #ifdef MUTANT_ERASURE_BEFORE_STANDBY
 #define MAY_ERASE true
 #else
-#define MAY_ERASE (!knows_standby[id] || erasure_time <= applied[0])
+#define MAY_ERASE (!knows_standby[id] || (erasure_time <= applied[0] && !has_missing_erasure))
 #endif
 #define CUT (shipped[0] < shipped[1] -> shipped[0] : shipped[1])
 
@@ -39,7 +39,7 @@ bool is_registered, has_join_fence, is_member[2], is_open[2], knows_standby[2];
 
 /* The standby. */
 byte shipped[2], applied[2], inbox, heads[2];
-bool is_following, is_seeded[2], is_frozen, is_lossless, is_promoted;
+bool is_following, is_seeded[2], is_missing, has_missing_erasure, is_frozen, is_lossless, is_promoted;
 
 /* Ghosts. */
 byte charged;
@@ -58,7 +58,11 @@ proctype replica(byte id) {
 #ifdef MUTANT_JOIN_LISTS_FIRST
      !has_join_fence;
 #endif
-     d_step { is_member[id] = true; is_open[id] = true; knows_standby[id] = is_registered };
+     knows_standby[id] = is_registered;
+     d_step { is_member[id] = true; is_open[id] = true };
+#ifndef MUTANT_NO_READ_AFTER_JOIN
+     knows_standby[id] = is_registered;
+#endif
 #if !defined(MUTANT_NO_JOIN_FENCE) && !defined(MUTANT_JOIN_LISTS_FIRST)
      !has_join_fence
 #endif
@@ -83,7 +87,7 @@ proctype replica(byte id) {
   :: d_step { /* The archive drops the records before the erasure, which then completes. */
        is_open[id] && erasure_time > 0 && erasure_time <= closed && MAY_ERASE ->
        archived = archived & ~(writes[0] & UP_TO(erasure_time - 1));
-       assert(!erasure_follows_registration || applied[0] >= erasure_time)
+       assert(!erasure_follows_registration || (heads[0] & BIT(erasure_time)))
      }
   od
 }
@@ -121,7 +125,17 @@ proctype applier(byte key) {
 #else
        applied[key] = CUT;
 #endif
-       heads[key] = heads[key] | (inbox & writes[key] & UP_TO(applied[key]))
+       heads[key] = heads[key] | (inbox & writes[key] & UP_TO(applied[key]));
+       is_missing = is_missing && key != 0;
+       has_missing_erasure = has_missing_erasure && key != 0
+     }
+  :: d_step { /* The partition advances without the key, which the step above completes later. */
+       key == 0 && applied[0] < CUT ->
+       applied[0] = CUT;
+       is_missing = true;
+#ifndef MUTANT_MISSING_KEY_ACKNOWLEDGES_ERASURE
+       has_missing_erasure = erasure_time > 0 && erasure_time <= applied[0] && !(heads[0] & BIT(erasure_time))
+#endif
      }
   od
 }
@@ -149,7 +163,7 @@ proctype promotion() {
      d_step { is_frozen = true; is_lossless = true }
   :: is_frozen = true
   fi;
-  applied[0] >= CUT && applied[1] >= CUT;
+  applied[0] >= CUT && applied[1] >= CUT && !is_missing;
   is_promoted = true;
   do
   :: d_step {

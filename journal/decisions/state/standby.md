@@ -60,13 +60,29 @@ Two designs meet both, and were not built:
 
 - Two replicators on one partition ended each other's erasures forever, in 5 of 60 seeds: an erasure takes several head puts. A conflict now backs off.
 - Each page of records waited for its key's merges and erasure, so a key that fills many pages fell further behind. That work now follows the key's last page.
-- Two of 120 seeds missed the simulator's first liveness check, which kept the load running. Their tiny pages saturated the primary too. In seeds with under 16 ids in a page, the check now stops the load after 30 s.
+- Two of 120 seeds missed the simulator's first liveness check, which kept the load running. For a time the check stopped the load after 30 s, which hid the causes in the next section.
 - In a third, the first copy never ended. I blamed competing replicators, but the simulated store reports shards and lists in the order of names, so the cursor of the keys went back.
+
+## Two holes, and the seeds that did not catch up
+
+`ReplicationScenarioTest` reproduces both holes, and each has a mutant in the model and in `mutants.txt`.
+
+| Hole | Fix | Rejected |
+| --- | --- | --- |
+| A replica read `cluster` before the registration, and joined after the registrar had listed the members. For up to 10 s it saved writes in heads, and ignored rules 55 and 57 | `RegistrationCheck`: a log reads `cluster` after its member object is stored, and opens once the process's poll has the same standbys. The read runs beside the listing of the intervals | Using the log's own read in place of the poll: after a detach, nothing would replace it |
+| A partition advanced past the erasure of a key that was stored as missing, so the primary completed it while the standby had the content | The progress lists such erasures, and the published erased time stays before the earliest | Deleting the standby's copy, which may be the only intact one. Stopping at any missing key, also one without an erasure |
+
+With the load kept, seeds 1013 and 1183 of 200 did not complete their erasures in 5 minutes. I first blamed the two competing replicators of seed 1013, but one alone applied 45 records a second, which was the load.
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| A large record counted as 1 MB, so with a small heap each one ended a page and cost a checkpoint | A page grows until its real size is reached | 1183 passes. In 1013, pages have about 90 records in place of 5 |
+| Each page cancelled the key's merges of request ids, and each window waited for all of them. A process continued a window that another had applied | A round outlasts its task while merges run, and an applied window is abandoned | In 1013, the applied time reaches 163 s in place of 50 s |
+| A checkpoint wrote one page of ids at a time. With 4 ids in a page, one checkpoint of the primary took over 100 s | It writes up to 16 pages or 4 MiB at once, which is two pages of the production size | 1013 passes |
 
 ## Open
 
-- A head write is missed if its replica read `cluster` before the registration, joined after the acknowledgements were listed, and crashed between that put and its acquire, and if the key has no later holder before the promotion.
+- A head write is missed if its log was sealed before it knew of the standby, its put lands after the key's first copy, and the key has no holder from the seal until the promotion. The ended round's custodian offers the key, so no replica may be able to take it in all that time. A read of the root after each such put would close this, and cost every takeover's first write a round trip.
 - A copy waits for a key's time, and blocks the other work on keys. If a replica whose clock and whose store's clock were ahead took an imported key and crashed at once, that lasts until the key's next write.
-- Keys that the primary cannot read are stored as missing, and their erasures are then acknowledged before the standby has them.
 - The primary's archive must be readable. A damaged file there stops a standby that has not copied it.
 - Request ids expire in a standby only when their key changes.

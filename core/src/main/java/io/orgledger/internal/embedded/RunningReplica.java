@@ -117,8 +117,10 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
       adapters =
           new AdapterOpener(() -> environment.openAdapters(loop, metrics, memory))
               .waitForAdapters(settings, closeRequest);
-      Standbys.checkRetention(
-          adapters.clusterRecord().get(), settings.engine().history().retentionMillis());
+      String refusal = findRetentionRefusal();
+      if (refusal != null) {
+        throw new IllegalArgumentException(refusal);
+      }
       metrics.setGauge(
           "standby_lag_millis",
           () -> Standbys.getLagMillis(adapters.clusterRecord().get(), loop.getWallMillis()));
@@ -449,8 +451,16 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
     pollReadiness();
   }
 
+  private @Nullable String findRetentionRefusal() {
+    return Standbys.findRetentionRefusal(
+        adapters.clusterRecord().get(), settings.engine().history().retentionMillis());
+  }
+
   private void pollReadiness() {
     String refusal = Standbys.findWriteRefusal(adapters.clusterRecord().get());
+    if (refusal == null) {
+      refusal = findRetentionRefusal();
+    }
     if (refusal != null) {
       fail(refusal, null);
       return;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Barrier;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -120,8 +121,9 @@ public final class ChangeLog {
   }
 
   /**
-   * Sets the clock above every time that a reader has closed without this log, and then runs {@code
-   * onStarted}. The log's member object must be stored (safety rule 48).
+   * Runs {@code onStarted} once the clock is above every time that a reader has closed without this
+   * log, and the process knows of every standby. The log's member object must be stored (safety
+   * rules 48 and 53).
    */
   public void start(Runnable onStarted) {
     if (!settings.isEnabled()) {
@@ -129,14 +131,19 @@ public final class ChangeLog {
       return;
     }
     Compression.loadLibrary();
+    var barrier = new Barrier(onStarted);
+    Runnable onClockSet = barrier.addTask();
     IntervalListing.readLatestTime(
         scheduler,
         store,
         latestTime -> {
           clock.advanceTo(latestTime);
           endInterval();
-          onStarted.run();
+          onClockSet.run();
         });
+    new RegistrationCheck(scheduler, store, cluster, settings.retentionMillis())
+        .runAfterCheck(barrier.addTask());
+    barrier.finishAdding();
   }
 
   private void endInterval() {

@@ -5,6 +5,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -109,29 +110,57 @@ public final class InboxWindow {
         inbox.manifest().getRunsList(),
         createFilter(window),
         READ_AHEAD_BYTES,
-        sources -> readPage(sources, pageBytes, consumer, onRead));
+        sources -> new PageReader(sources, pageBytes, consumer, onRead).startPage());
   }
 
-  private void readPage(
-      List<ChangeSource> sources,
-      long pageBytes,
-      BiConsumer<Page, Runnable> consumer,
-      Runnable onRead) {
-    var collector = new RecordCollector(pageBytes, record -> true, record -> false);
-    ChangeMerge.mergeSources(
-        inboxTask,
-        sources,
-        collector,
-        result ->
-            RecordCollector.resolveReferences(
-                inboxTask,
-                collector.records,
-                records ->
-                    consumer.accept(
-                        new Page(records, result.isComplete()),
-                        result.isComplete()
-                            ? onRead
-                            : () -> readPage(sources, pageBytes, consumer, onRead))));
+  /**
+   * Each page costs each of its keys a checkpoint. The size of a large record is known only after
+   * its read, so a page grows in steps until it is full.
+   */
+  private final class PageReader {
+    private final List<ChangeSource> sources;
+    private final long pageBytes;
+    private final BiConsumer<Page, Runnable> consumer;
+    private final Runnable onRead;
+
+    PageReader(
+        List<ChangeSource> sources,
+        long pageBytes,
+        BiConsumer<Page, Runnable> consumer,
+        Runnable onRead) {
+      this.sources = sources;
+      this.pageBytes = pageBytes;
+      this.consumer = consumer;
+      this.onRead = onRead;
+    }
+
+    void startPage() {
+      fillPage(new ArrayList<>(), pageBytes);
+    }
+
+    private void fillPage(List<ChangeRecord> page, long remainingBytes) {
+      var collector = new RecordCollector(remainingBytes, record -> true, record -> false);
+      ChangeMerge.mergeSources(
+          inboxTask,
+          sources,
+          collector,
+          result ->
+              RecordCollector.resolveReferences(
+                  inboxTask,
+                  collector.records,
+                  records -> {
+                    page.addAll(records);
+                    long sizeBytes =
+                        records.stream().mapToLong(ChangeRecord::getSerializedSize).sum();
+                    if (result.isComplete()) {
+                      consumer.accept(new Page(page, /* isLast= */ true), onRead);
+                    } else if (sizeBytes < remainingBytes) {
+                      fillPage(page, remainingBytes - sizeBytes);
+                    } else {
+                      consumer.accept(new Page(page, /* isLast= */ false), this::startPage);
+                    }
+                  }));
+    }
   }
 
   /** Adds the records that the standby's archive lacks. Their erasures are then pending there. */

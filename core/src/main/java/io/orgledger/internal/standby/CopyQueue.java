@@ -8,6 +8,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.head.KeyListing;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.proto.StandbyProgress;
+import io.orgledger.internal.proto.StandbyProgress.MissingErasure;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,8 +41,11 @@ final class CopyQueue {
     metrics.setGauge("pending_copies", () -> importRequests.size() + missingCount);
   }
 
-  /** Copies the keys of {@code requests}. Those that it cannot are stored as missing (rule 54). */
-  void copyKeys(List<CopyRequest> requests, Runnable onDone) {
+  /**
+   * Copies the keys of {@code requests}. Those that it cannot are stored as missing (rule 54), and
+   * passed on.
+   */
+  void copyKeys(List<CopyRequest> requests, Consumer<List<CopyRequest>> callback) {
     Consumer<List<CopyRequest>> storeMissing =
         failed ->
             ConcurrentTasks.runAll(
@@ -53,7 +57,7 @@ final class CopyQueue {
                         request.getObjectName(StandbyNames.MISSING_PREFIX),
                         ByteString.EMPTY,
                         onStored),
-                onDone);
+                () -> callback.accept(failed));
     if (copier == null) {
       storeMissing.accept(requests);
     } else {
@@ -92,7 +96,8 @@ final class CopyQueue {
                             entry -> partitions.contains(HistoryNames.getPartition(entry.key())))
                         .map(entry -> new CopyRequest(entry.key(), /* version= */ 0))
                         .toList(),
-                    () -> saveCursor(partitions, page.nextCursor(), () -> callback.accept(true))));
+                    failed ->
+                        saveCursor(partitions, page.nextCursor(), () -> callback.accept(true))));
   }
 
   private void saveCursor(List<Integer> partitions, @Nullable String cursor, Runnable onSaved) {
@@ -131,7 +136,7 @@ final class CopyQueue {
     }
     copyKeys(
         batch,
-        () ->
+        failed ->
             deleteRequests(
                 replication.createPrimaryClient(),
                 getImportPrefix(),
@@ -153,9 +158,40 @@ final class CopyQueue {
                     missingCount = failed.size();
                     Set<CopyRequest> copied = new LinkedHashSet<>(requests);
                     failed.forEach(copied::remove);
-                    deleteRequests(standby, StandbyNames.MISSING_PREFIX, copied, onDone);
+                    deleteRequests(
+                        standby,
+                        StandbyNames.MISSING_PREFIX,
+                        copied,
+                        () -> completeMissingErasures(onDone));
                   });
         });
+  }
+
+  /** The primary's erasures wait for these, from the earliest on (safety rule 55). */
+  private void completeMissingErasures(Runnable onDone) {
+    List<MissingErasure> erasures =
+        replication.getProgress().getMissingErasuresList().stream()
+            .filter(erasure -> replication.settings.containsKey(erasure.getKey()))
+            .toList();
+    if (erasures.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    requireNonNull(copier)
+        .copyKeys(
+            erasures.stream().map(CopyQueue::toRequest).toList(),
+            failed -> {
+              List<MissingErasure> completed =
+                  erasures.stream()
+                      .filter(erasure -> !failed.contains(toRequest(erasure)))
+                      .toList();
+              replication.updateProgress(
+                  progress -> Progress.removeMissingErasures(progress, completed), onDone);
+            });
+  }
+
+  private static CopyRequest toRequest(MissingErasure erasure) {
+    return new CopyRequest(erasure.getKey(), erasure.getVersion());
   }
 
   private List<CopyRequest> selectOwn(List<CopyRequest> requests) {

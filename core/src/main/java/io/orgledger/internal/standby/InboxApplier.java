@@ -4,6 +4,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.history.InboxWindow;
 import io.orgledger.internal.proto.StandbyProgress;
+import io.orgledger.internal.proto.StandbyProgress.MissingErasure;
 import java.util.List;
 
 /** Brings a standby's keys and archive to the cut, from the records in its inbox. */
@@ -63,25 +64,40 @@ final class InboxApplier {
   /** The archive loses the records before an erasure, so the keys get theirs first. */
   private void applyWindow(
       StandbyProgress progress, int partition, InboxWindow window, Runnable onApplied) {
+    if (!Progress.hasReached(progress, StandbyProgress.Phase.PHASE_FOLLOWING)) {
+      // No key has been copied yet, and each copy will have the writes up to this cut.
+      archiveWindow(progress, partition, window, List.of(), onApplied);
+      return;
+    }
+    records.applyWindow(
+        window,
+        replication.settings.getPageBytes(),
+        progress.getPartitions(partition).getIsSeeded(),
+        copies::copyKeys,
+        () ->
+            replication.getProgress().getPartitions(partition).getAppliedTime()
+                >= window.getEndTime(),
+        missingErasures -> archiveWindow(progress, partition, window, missingErasures, onApplied));
+  }
+
+  private void archiveWindow(
+      StandbyProgress progress,
+      int partition,
+      InboxWindow window,
+      List<MissingErasure> missingErasures,
+      Runnable onArchived) {
     Runnable saveProgress =
         () ->
             replication.updateProgress(
-                current -> Progress.recordApplication(current, partition, window.getEndTime()),
-                onApplied);
+                current ->
+                    Progress.recordApplication(
+                        current, partition, window.getEndTime(), missingErasures),
+                onArchived);
     // A promotion leaves the archive's erasures and merges to the replicas.
-    Runnable maintain =
+    window.archiveRecords(
         Progress.isFrozen(progress)
             ? saveProgress
-            : () -> window.maintainArchive(keys.getExpiryMillis(), metrics, saveProgress);
-    Runnable archive = () -> window.archiveRecords(maintain);
-    if (!Progress.hasReached(progress, StandbyProgress.Phase.PHASE_FOLLOWING)) {
-      // No key has been copied yet, and each copy will have the writes up to this cut.
-      archive.run();
-      return;
-    }
-    boolean isSeeded = progress.getPartitions(partition).getIsSeeded();
-    records.applyWindow(
-        window, replication.settings.getPageBytes(), isSeeded, copies::copyKeys, archive);
+            : () -> window.maintainArchive(keys.getExpiryMillis(), metrics, saveProgress));
   }
 
   private InboxWindow.Reader createReader(StandbyProgress progress) {

@@ -112,7 +112,9 @@ final class KeyCopier {
      */
     void start() {
       runWithPermit(
-          () -> keys.updateKey(key, round -> runWithPermit(() -> inspectKey(round)), this::finish));
+          () ->
+              keys.updateKeyInNewRound(
+                  key, round -> runWithPermit(() -> inspectKey(round)), this::finish));
     }
 
     private void inspectKey(KeyRound round) {

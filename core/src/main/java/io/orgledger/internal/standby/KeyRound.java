@@ -1,5 +1,7 @@
 package io.orgledger.internal.standby;
 
+import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * One round of a key in a standby, in which this process takes the role of its holder. The round's
  * first head put starts it, and any other put ends it. So the head stands for the open log of
  * safety rule 20, and any number of processes may work on a key.
+ *
+ * <p>A round serves one task at a time. While merges of request ids run, it outlasts its task and
+ * can serve the next, so that no record waits for a merge.
  */
 final class KeyRound implements Uploader.LogConfirmation {
   private static final long ERASURE_RETRY_NANOS = MILLISECONDS.toNanos(100);
@@ -36,7 +41,7 @@ final class KeyRound implements Uploader.LogConfirmation {
   private final StoreClient store;
   private final StateStore states;
   private final String key;
-  private final Consumer<Outcome> onEnded;
+  private final Runnable onClosed;
   private final long nonce;
   private @Nullable StoredHead stored;
   private Head source = Head.newBuilder().setIdsHaveRounds(true).build();
@@ -44,7 +49,15 @@ final class KeyRound implements Uploader.LogConfirmation {
   private long round;
   private boolean hasMarker;
 
-  /** How a round has ended. */
+  /** Gets the outcome of the current task. Null while the round only waits for merges. */
+  private @Nullable Consumer<Outcome> onTaskEnded;
+
+  /** Continues the round after the running checkpoint of merges. Null without that checkpoint. */
+  private @Nullable Runnable onMergesSaved;
+
+  private boolean isClosed;
+
+  /** How a task has ended. */
   sealed interface Outcome {}
 
   /** The head has the state. */
@@ -61,17 +74,19 @@ final class KeyRound implements Uploader.LogConfirmation {
       StoreClient store,
       StateStore states,
       String key,
-      Consumer<Outcome> onEnded) {
+      Runnable onClosed) {
     this.replication = replication;
     this.store = store;
     this.states = states;
     this.key = key;
-    this.onEnded = onEnded;
+    this.onClosed = onClosed;
     nonce = replication.scheduler.getRandom().nextLong();
     state = states.openEmptyState(key);
   }
 
-  void open(Runnable onOpened) {
+  /** Starts the first task. */
+  void open(Runnable onOpened, Consumer<Outcome> onEnded) {
+    onTaskEnded = onEnded;
     readHead(
         found -> {
           try {
@@ -101,6 +116,17 @@ final class KeyRound implements Uploader.LogConfirmation {
         });
   }
 
+  /** Starts a further task. The head may have changed, which that task's put then shows. */
+  void resume(Runnable onResumed, Consumer<Outcome> onEnded) {
+    checkInvariant(onTaskEnded == null, "key=%s is already open", key);
+    onTaskEnded = onEnded;
+    if (onMergesSaved == null) {
+      onResumed.run();
+    } else {
+      onMergesSaved = onResumed;
+    }
+  }
+
   long getRound() {
     return round;
   }
@@ -127,28 +153,57 @@ final class KeyRound implements Uploader.LogConfirmation {
     saveState(hasOldPages ? () -> states.collectPages(key, this::finishWork) : this::finishWork);
   }
 
-  /** Saves the changes of {@link #getState}, and ends the round. */
+  /** Saves the changes of {@link #getState}, and ends the task. */
   void saveChanges() {
     saveState(this::finishWork);
   }
 
-  /** Like {@link #saveChanges}, but leaves the merges and any erasure to a later round. */
+  /** Like {@link #saveChanges}, but leaves any erasure to a later task. */
   void saveOnlyChanges() {
-    saveState(() -> end(new Saved()));
+    saveState(this::finishTask);
   }
 
-  /** Ends the round without changes, after the work that an interrupted round has left. */
+  /** Ends the task without changes, after the work that an interrupted round has left. */
   void finishWork() {
-    // A promotion leaves the merges to the key's next holder.
-    boolean awaitsMerges = state.hasMerges() && !Progress.isFrozen(replication.getProgress());
-    if (state.isErasurePending() || awaitsMerges) {
-      state.runAfterMerges(this::advanceWork);
+    if (state.isErasurePending()) {
+      advanceErasure();
     } else if (stored == null || hasMarker) {
-      end(new Saved());
+      finishTask();
     } else if (stored.head().getPutCount() == 1 && stored.head().getNonce() == nonce) {
-      CreationMarkers.putMarker(store, key, /* hedgeDelayNanos= */ 0, () -> end(new Saved()));
+      CreationMarkers.putMarker(store, key, /* hedgeDelayNanos= */ 0, this::finishTask);
     } else {
-      CreationMarkers.ensureMarker(store, key, () -> end(new Saved()));
+      CreationMarkers.ensureMarker(store, key, this::finishTask);
+    }
+  }
+
+  private void finishTask() {
+    // A promotion leaves the merges to the key's next holder.
+    if (state.hasMerges() && !Progress.isFrozen(replication.getProgress())) {
+      state.runAfterMerges(this::saveMerges);
+      reportOutcome(new Saved());
+    } else {
+      end(new Saved());
+    }
+  }
+
+  /** If a task runs, its checkpoint or its end publishes the merges instead. */
+  private void saveMerges() {
+    if (onTaskEnded == null && onMergesSaved == null && !isClosed) {
+      onMergesSaved = this::finishTask;
+      saveCheckpoint(
+          () -> {
+            Runnable next = requireNonNull(onMergesSaved);
+            onMergesSaved = null;
+            next.run();
+          });
+    }
+  }
+
+  private void reportOutcome(Outcome outcome) {
+    Consumer<Outcome> callback = onTaskEnded;
+    onTaskEnded = null;
+    if (callback != null) {
+      callback.accept(outcome);
     }
   }
 
@@ -157,9 +212,12 @@ final class KeyRound implements Uploader.LogConfirmation {
     confirmOpen(isOpen -> end(isOpen ? new Damaged(failure.reason()) : new Conflict()));
   }
 
+  /** Ends the task and the round. */
   void end(Outcome outcome) {
+    isClosed = true;
     state.discard();
-    onEnded.accept(outcome);
+    onClosed.run();
+    reportOutcome(outcome);
   }
 
   @Override
@@ -240,10 +298,9 @@ final class KeyRound implements Uploader.LogConfirmation {
         });
   }
 
-  /** Publishes the finished merges, or takes the next step of the erasure (safety rule 55). */
-  private void advanceWork() {
-    KeyState.ErasureStep step =
-        state.isErasurePending() ? state.advanceErasure(round) : new KeyState.SaveCheckpoint();
+  /** Takes the next step of the erasure (safety rule 55). */
+  private void advanceErasure() {
+    KeyState.ErasureStep step = state.advanceErasure(round);
     if (step instanceof KeyState.SaveCheckpoint) {
       saveCheckpoint(this::finishWork);
       return;

@@ -5,12 +5,15 @@ import static io.orgledger.internal.base.Invariants.checkInvariant;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.history.InboxWriter;
 import io.orgledger.internal.proto.StandbyProgress;
+import io.orgledger.internal.proto.StandbyProgress.MissingErasure;
 import io.orgledger.internal.proto.StandbyProgress.Partition;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The transitions of a {@link StandbyProgress}. Its phase advances from COPYING_HISTORY through
@@ -31,8 +34,11 @@ public final class Progress {
     return findMinimum(progress, Partition::getShippedTime);
   }
 
+  /** Returns the time up to which the standby has completed every erasure (safety rule 55). */
   static long getErasedTime(StandbyProgress progress) {
-    return findMinimum(progress, Partition::getErasedTime);
+    return progress.getMissingErasuresList().stream()
+        .mapToLong(erasure -> erasure.getTime() - 1)
+        .reduce(findMinimum(progress, Partition::getErasedTime), Math::min);
   }
 
   private static long findMinimum(StandbyProgress progress, ToLongFunction<Partition> time) {
@@ -81,15 +87,35 @@ public final class Progress {
   }
 
   static StandbyProgress recordApplication(
-      StandbyProgress progress, int partition, long appliedTime) {
+      StandbyProgress progress,
+      int partition,
+      long appliedTime,
+      List<MissingErasure> missingErasures) {
     checkInvariant(
         appliedTime <= getCutTime(progress),
         "rule 54: partition %d is applied beyond the cut",
         partition);
     return changePartitions(
-        progress,
+        setMissingErasures(
+            progress,
+            Stream.concat(progress.getMissingErasuresList().stream(), missingErasures.stream())),
         List.of(partition),
         next -> next.setAppliedTime(Math.max(next.getAppliedTime(), appliedTime)));
+  }
+
+  static StandbyProgress removeMissingErasures(
+      StandbyProgress progress, List<MissingErasure> completed) {
+    return setMissingErasures(
+        progress,
+        progress.getMissingErasuresList().stream().filter(Predicate.not(completed::contains)));
+  }
+
+  private static StandbyProgress setMissingErasures(
+      StandbyProgress progress, Stream<MissingErasure> erasures) {
+    return progress.toBuilder()
+        .clearMissingErasures()
+        .addAllMissingErasures(erasures.distinct().toList())
+        .build();
   }
 
   static StandbyProgress changePartitions(

@@ -8,14 +8,17 @@ import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.StandbyProgress.MissingErasure;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,21 +44,48 @@ final class RecordApplier {
    *
    * @param createsKeys false until all keys are copied, so that each existing head has a copy
    * @param copier gets the keys of each page that are damaged or lack a version before their
-   *     records
+   *     records, and passes on those that it cannot copy
+   * @param isApplied whether another process has applied the window, whose next rounds further
+   *     pages would only end
+   * @param callback gets the erasures of the keys that are missing
    */
   void applyWindow(
       InboxWindow window,
       long pageBytes,
       boolean createsKeys,
-      BiConsumer<List<CopyRequest>, Runnable> copier,
-      Runnable onApplied) {
-    // A key that fills many pages could not keep up if each page waited for its merges and
-    // erasures.
+      BiConsumer<List<CopyRequest>, Consumer<List<CopyRequest>>> copier,
+      BooleanSupplier isApplied,
+      Consumer<List<MissingErasure>> callback) {
+    List<MissingErasure> erasures = new ArrayList<>();
+    Set<String> missingKeys = new HashSet<>();
+    BiConsumer<List<CopyRequest>, Runnable> copyKeys =
+        (requests, onDone) ->
+            copier.accept(
+                requests,
+                failed -> {
+                  failed.forEach(request -> missingKeys.add(request.key()));
+                  onDone.run();
+                });
+    Runnable onApplied =
+        () ->
+            callback.accept(
+                erasures.stream()
+                    .filter(erasure -> missingKeys.contains(erasure.getKey()))
+                    .toList());
+    // A key that fills many pages could not keep up if each page waited for its erasures.
     Set<String> unfinishedKeys = new LinkedHashSet<>();
     window.readPages(
         pageBytes,
         (page, readNext) -> {
+          if (isApplied.getAsBoolean()) {
+            callback.accept(List.of());
+            return;
+          }
           List<ChangeRecord> records = page.records();
+          records.stream()
+              .filter(ChangeRecord::getCleared)
+              .map(RecordApplier::toErasure)
+              .forEach(erasures::add);
           String continuedKey = page.isLast() ? null : records.get(records.size() - 1).getKey();
           if (continuedKey != null) {
             unfinishedKeys.add(continuedKey);
@@ -64,15 +94,23 @@ final class RecordApplier {
               records,
               continuedKey,
               createsKeys,
-              incomplete -> copier.accept(incomplete, readNext));
+              incomplete -> copyKeys.accept(incomplete, readNext));
         },
         () ->
             ConcurrentTasks.runAll(
                 scheduler,
                 unfinishedKeys,
                 KEY_CONCURRENCY,
-                (key, onDone) -> finishKey(key, copier, onDone),
+                (key, onDone) -> finishKey(key, copyKeys, onDone),
                 onApplied));
+  }
+
+  private static MissingErasure toErasure(ChangeRecord record) {
+    return MissingErasure.newBuilder()
+        .setKey(record.getKey())
+        .setVersion(record.getVersion())
+        .setTime(record.getTime())
+        .build();
   }
 
   private void finishKey(

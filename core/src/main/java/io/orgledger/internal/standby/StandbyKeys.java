@@ -1,6 +1,5 @@
 package io.orgledger.internal.standby;
 
-import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -47,38 +46,50 @@ final class StandbyKeys {
   }
 
   /**
-   * Passes on the next round of {@code key}, and a further one after each conflict.
+   * Passes on a round of {@code key}, and a further one after each conflict.
    *
    * @param onEnded runs once, also if no round can be opened, and never with a conflict
    */
   void updateKey(String key, Consumer<KeyRound> onOpened, Consumer<KeyRound.Outcome> onEnded) {
-    startRound(key, /* conflictCount= */ 0, onOpened, onEnded);
+    startTask(key, /* conflictCount= */ 0, onOpened, onEnded);
   }
 
-  private void startRound(
+  /** Like {@link #updateKey}, with a round that has just read the head and has written no page. */
+  void updateKeyInNewRound(
+      String key, Consumer<KeyRound> onOpened, Consumer<KeyRound.Outcome> onEnded) {
+    KeyRound merging = roundsByKey.get(key);
+    if (merging == null) {
+      updateKey(key, onOpened, onEnded);
+    } else {
+      merging.resume(
+          () -> merging.end(new KeyRound.Saved()), outcome -> updateKey(key, onOpened, onEnded));
+    }
+  }
+
+  private void startTask(
       String key,
       int conflictCount,
       Consumer<KeyRound> onOpened,
       Consumer<KeyRound.Outcome> onEnded) {
     Scheduler scheduler = replication.scheduler;
-    var round =
-        new KeyRound(
-            replication,
-            store,
-            states,
-            key,
-            outcome -> {
-              roundsByKey.remove(key);
-              if (outcome instanceof KeyRound.Conflict) {
-                scheduler.schedule(
-                    CONFLICT_BACKOFF_NANOS.sampleDelay(conflictCount, scheduler.getRandom()),
-                    () -> startRound(key, conflictCount + 1, onOpened, onEnded));
-              } else {
-                onEnded.accept(outcome);
-              }
-            });
-    checkInvariant(roundsByKey.put(key, round) == null, "key=%s is already open", key);
-    round.open(() -> onOpened.accept(round));
+    Consumer<KeyRound.Outcome> retryConflict =
+        outcome -> {
+          if (outcome instanceof KeyRound.Conflict) {
+            scheduler.schedule(
+                CONFLICT_BACKOFF_NANOS.sampleDelay(conflictCount, scheduler.getRandom()),
+                () -> startTask(key, conflictCount + 1, onOpened, onEnded));
+          } else {
+            onEnded.accept(outcome);
+          }
+        };
+    KeyRound merging = roundsByKey.get(key);
+    if (merging != null) {
+      merging.resume(() -> onOpened.accept(merging), retryConflict);
+      return;
+    }
+    var round = new KeyRound(replication, store, states, key, () -> roundsByKey.remove(key));
+    roundsByKey.put(key, round);
+    round.open(() -> onOpened.accept(round), retryConflict);
   }
 
   private Uploader.LogConfirmation getConfirmation(String key, long round) {

@@ -67,14 +67,13 @@ public final class Standbys {
         : null;
   }
 
-  /** Throws if a replica with {@code retentionMillis} would save writes that no standby gets. */
-  public static void checkRetention(ClusterRecord record, long retentionMillis) {
-    if (retentionMillis == 0 && record.getStandbysCount() > 0) {
-      throw new IllegalArgumentException(
-          "the history retention must not be 0, since the standby "
-              + describeLink(record.getStandbys(0).getStandby())
-              + " follows the change history");
-    }
+  /** Returns why a replica with {@code retentionMillis} may not run, or null. */
+  public static @Nullable String findRetentionRefusal(ClusterRecord record, long retentionMillis) {
+    return retentionMillis == 0 && record.getStandbysCount() > 0
+        ? "the history retention must not be 0, since the standby "
+            + describeLink(record.getStandbys(0).getStandby())
+            + " follows the change history"
+        : null;
   }
 
   public static String describeLink(ClusterLink link) {

@@ -2,7 +2,6 @@ package io.orgledger.testkit.simulation.swarm;
 
 import static io.orgledger.testkit.audit.Violation.check;
 
-import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.standby.Progress;
@@ -33,13 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbySimulation {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
-
-  /**
-   * With fewer ids in a page, a lasting load saturates even the primary, and so ends at a timeout.
-   */
-  private static final int MIN_LOADED_ID_PAGE_COUNT = 16;
-
-  private static final Duration LOADED_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final SimulatedCluster cluster;
@@ -199,11 +191,6 @@ public final class StandbySimulation {
   }
 
   private void waitUntil(BooleanSupplier condition, String subject) {
-    StateSettings state = cluster.getSettings().engine().state();
-    if (state.idPageCount() < MIN_LOADED_ID_PAGE_COUNT
-        && !world.runUntil(condition, LOADED_TIMEOUT)) {
-      workload.stop();
-    }
     boolean isMet = world.runUntil(condition, TIMEOUT);
     check(
         isMet,

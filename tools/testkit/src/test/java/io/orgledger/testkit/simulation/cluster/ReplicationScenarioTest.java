@@ -1,0 +1,207 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.proto.ClusterLink;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.Snapshot;
+import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.standby.Progress;
+import io.orgledger.internal.standby.Promotion;
+import io.orgledger.internal.standby.ReplicationSettings;
+import io.orgledger.internal.standby.Replicator;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.ForwardingObjectStore;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedStore;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.model.Action;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+/** Interleavings of a primary and its standby that random seeds do not reach. */
+class ReplicationScenarioTest {
+  private static final ClusterLink STANDBY_LINK =
+      ClusterLink.newBuilder().setClusterId(1).addUrls("s3://standby/").build();
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  private final Scenario scenario =
+      new Scenario(
+          ClusterSettings.DEFAULT.withoutAttachments().withHistory(HistorySettings.DEFAULT));
+  private final SimulatedWorld world = scenario.world;
+  private final SimulatedStore standby = world.createStore();
+  private final ReplicationSettings settings;
+  private final ClusterRecord recordBeforeRegistration;
+  private final SimulatedReplica holder;
+  private boolean isPrimaryHeadDamaged;
+
+  ReplicationScenarioTest() {
+    world.getFeatureLevels().setLevel(FeatureLevel.LATEST);
+    recordBeforeRegistration = world.getFeatureLevels().getClusterRecord();
+    scenario.cluster.setStartListener(
+        replica -> {
+          replica.setClusterRecord(recordBeforeRegistration);
+          schedulePoll(replica);
+        });
+    EngineSettings engine = scenario.cluster.getSettings().engine();
+    settings =
+        new ReplicationSettings(
+            ReplicationSettings.ALL_PARTITIONS,
+            Duration.ofSeconds(2).toNanos(),
+            /* heapBytes= */ 64 << 20,
+            engine.history(),
+            engine.state());
+    holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 1);
+    createStandby();
+    startReplicator();
+  }
+
+  @Test
+  void promotesWithEveryWriteOfReplicaThatReadClusterBeforeRegistration() {
+    SimulatedReplica joiner = scenario.cluster.startReplica("b", "b");
+    world.waitUntil(joiner::isReady, TIMEOUT);
+    world.runFor(Duration.ofMillis(500));
+    scenario.store.addRule(
+        request -> Scenario.matchCommits(joiner).test(request) && joiner.holdsKey(KEY),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    holder.getProcess().crash();
+    scenario.submitWrite(joiner);
+    scenario.waitUntil(() -> joiner.holdsKey(KEY));
+    joiner.getProcess().crash();
+
+    Promotion.Report report = promoteStandby();
+
+    assertThat(report.origin().getIsLossy()).isFalse();
+    assertThat(readStandbyVersion())
+        .as("rule 53: the standby's version")
+        .isEqualTo(scenario.readStoredVersion(KEY));
+  }
+
+  @Test
+  void completesErasureOfMissingKeyOnlyAfterStandby() {
+    // The standby loses a version, and cannot copy the key.
+    Found firstHead = standby.getObjects().get(HEAD_NAME);
+    scenario.saveWrites(holder, 1);
+    world.waitUntil(() -> readStandbyVersion() == 2, TIMEOUT);
+    world.runFor(POLL_INTERVAL);
+    standby.getObjects().put(HEAD_NAME, firstHead);
+    isPrimaryHeadDamaged = true;
+
+    scenario.saveWrite(holder, scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, true));
+    world.runFor(TIMEOUT);
+
+    assertThat(readStandbyVersion()).isEqualTo(1);
+    assertThat(isErased(scenario.getHead().getSnapshot()))
+        .as("rule 55: the primary's erasure is complete")
+        .isFalse();
+    isPrimaryHeadDamaged = false;
+    world.waitUntil(() -> isErased(scenario.getHead().getSnapshot()), TIMEOUT);
+    assertThat(isErased(readStandbySnapshot())).isTrue();
+  }
+
+  private static boolean isErased(Snapshot snapshot) {
+    return snapshot.getCompletedErasure().getVersion() > 0;
+  }
+
+  private long readStandbyVersion() {
+    return readStandbySnapshot().getBuffer().getLastVersion();
+  }
+
+  private Snapshot readStandbySnapshot() {
+    try {
+      return StoredHead.decode(KEY, standby.getObjects().get(HEAD_NAME)).head().getSnapshot();
+    } catch (CorruptObjectException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void schedulePoll(SimulatedReplica replica) {
+    world.schedule(
+        POLL_INTERVAL.toNanos(),
+        () -> {
+          replica.setClusterRecord(world.getFeatureLevels().getClusterRecord());
+          schedulePoll(replica);
+        });
+  }
+
+  private void createStandby() {
+    ClusterRecord record =
+        recordBeforeRegistration.toBuilder()
+            .setClusterId(STANDBY_LINK.getClusterId())
+            .setOrigin(
+                StandbyOrigin.newBuilder()
+                    .setPrimary(ClusterLink.newBuilder().addUrls("s3://primary/")))
+            .build();
+    standby
+        .getObjects()
+        .put(ObjectNames.CLUSTER, new Found(FeatureLevelStore.encodeRecord(record), "created"));
+  }
+
+  private void startReplicator() {
+    SimulatedProcess process = world.startProcess("replicator");
+    var replicator =
+        new Replicator(
+            process,
+            openPrimary(process),
+            standby.createClient(process),
+            STANDBY_LINK,
+            settings,
+            new Metrics(),
+            /* onFrozen= */ () -> {},
+            Assertions::fail);
+    process.execute(replicator::start);
+    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
+  }
+
+  private Promotion.Report promoteStandby() {
+    SimulatedProcess process = world.startProcess("promoter");
+    List<Promotion.Report> reports = new ArrayList<>();
+    var promotion =
+        new Promotion(
+            process,
+            openPrimary(process),
+            standby.createClient(process),
+            STANDBY_LINK,
+            settings,
+            /* allowsIncomplete= */ false,
+            reports::add,
+            Assertions::fail);
+    process.execute(promotion::start);
+    world.waitUntil(() -> !reports.isEmpty(), TIMEOUT);
+    return reports.get(0);
+  }
+
+  private ObjectStore openPrimary(SimulatedProcess process) {
+    return new ForwardingObjectStore(process.getStore()) {
+      @Override
+      public void get(GetRequest request, Consumer<GetResult> callback) {
+        boolean isDamaged = isPrimaryHeadDamaged && request.name().equals(HEAD_NAME);
+        super.get(
+            request,
+            result ->
+                callback.accept(
+                    isDamaged ? new Found(ByteString.copyFromUtf8("damaged"), "damaged") : result));
+      }
+    };
+  }
+}
