@@ -111,7 +111,8 @@ public final class LocalHealthSignals {
     for (int index = 0; index < shards.size(); index++) {
       ShardState state = shards.get(index);
       updateShard(state, store.getShard(index), nowNanos);
-      if (++state.idleTickCount == idleShardTicks) {
+      // A conflict is neither a response nor a failure, so the count can pass one interval.
+      if (++state.idleTickCount % idleShardTicks == 0) {
         ShardProbe.sendRead(store, index);
       }
     }

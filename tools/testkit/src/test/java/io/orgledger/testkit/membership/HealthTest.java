@@ -6,6 +6,7 @@ import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
+import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -80,6 +81,24 @@ class HealthTest {
     loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
 
     assertThat(faulty.getEngine().findUnreadyReason()).contains("store shard 2 of 2");
+  }
+
+  @SeededTest
+  void probesIdleShardAgainAfterConflict(long seed) {
+    startCluster(seed, 2, 2);
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    Runnable endConflicts =
+        store.addRule(
+            request -> request.isGet(ObjectNames.PROBE_PREFIX), StoreFault.FAIL, Duration.ZERO);
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+    endConflicts.run();
+    HeldRequest probe =
+        store.holdNext(
+            selectShard(faulty, 1).and(request -> request.isGet(ObjectNames.PROBE_PREFIX)));
+
+    loaded.world.runFor(Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(probe.isCaptured()).isTrue();
   }
 
   @SeededTest
