@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Erasure;
 import io.orgledger.api.IdCollisions;
 import io.orgledger.api.RequestId;
@@ -7,6 +8,7 @@ import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.proto.CollisionSearch;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.UndoneRanges;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,10 @@ public final class KeyMetadata {
         search.getCount() - (search.getLatestCount() - latest.size()),
         search.getSearchedVersion(),
         latest);
+  }
+
+  static UndoneVersions decodeUndoneVersions(@Nullable ByteString value) {
+    return new UndoneVersions(UndoneRanges.decodeRanges(value, UndoneVersions.Range::new));
   }
 
   private static IdCollisions.Collision decodeCollision(CollisionSearch.Collision stored) {

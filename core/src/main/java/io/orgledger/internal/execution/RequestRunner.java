@@ -15,6 +15,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.UndoneRanges;
 import io.orgledger.internal.time.TimeInterval;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.tree.WriteTooLargeException;
@@ -179,8 +180,7 @@ final class RequestRunner {
     ByteString ranges = state.get(StoredNames.UNDONE_VERSIONS, pins);
     return ranges == null
         ? lookup
-        : state.findRequest(
-            request, nowMillis, pins, UndoneRanges.decodeRanges(ranges)::containsVersion);
+        : state.findRequest(request, nowMillis, pins, UndoneRanges.decodePredicate(ranges));
   }
 
   private boolean wasInWindowBeforeJump(KeyState state, Request request, PagePins pins) {

@@ -12,6 +12,7 @@ import io.orgledger.api.RestorePlan;
 import io.orgledger.internal.format1.ContestedNames;
 import io.orgledger.internal.proto.Restore;
 import io.orgledger.internal.proto.StoredTimer;
+import io.orgledger.internal.state.UndoneRanges;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

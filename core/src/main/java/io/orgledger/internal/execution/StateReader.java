@@ -231,7 +231,7 @@ public class StateReader implements StateView {
 
   @Override
   public UndoneVersions getUndoneVersions() {
-    return UndoneRanges.decodeRanges(overlay.get(StoredNames.UNDONE_VERSIONS));
+    return KeyMetadata.decodeUndoneVersions(overlay.get(StoredNames.UNDONE_VERSIONS));
   }
 
   /** Returns the content hash of the import that created the key, if one did. */

@@ -101,7 +101,7 @@ public record StoredChange(ChangeRecord record) implements Change {
   public @Nullable UndoneVersions findUndoneVersions() {
     for (var entry : record.getEntriesList()) {
       if (entry.getName().equals(StoredNames.UNDONE_VERSIONS)) {
-        return UndoneRanges.decodeRanges(entry.getNewValue());
+        return KeyMetadata.decodeUndoneVersions(entry.getNewValue());
       }
     }
     return null;

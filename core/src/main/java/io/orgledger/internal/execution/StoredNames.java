@@ -7,6 +7,7 @@ import io.orgledger.api.Namespace;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.format1.ContestedNames;
+import io.orgledger.internal.state.UndoneRanges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ final class StoredNames {
   static final String DELIVERY_VERSION = "\0av";
 
   /** The ranges of the versions that restores have undone. Feature level 3. */
-  static final String UNDONE_VERSIONS = "\0aw";
+  static final String UNDONE_VERSIONS = UndoneRanges.ENTRY_NAME;
 
   /** Present while timers and outbox entries are paused. */
   static final String PAUSED = "\0b";

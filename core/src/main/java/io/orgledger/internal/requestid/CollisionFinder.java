@@ -8,6 +8,8 @@ import io.orgledger.internal.page.IdWindows;
 import io.orgledger.internal.page.Page;
 import io.orgledger.internal.page.PageAddress;
 import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PageMissException;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.PageReadStack;
 import io.orgledger.internal.page.PageStore;
 import io.orgledger.internal.page.StateSettings;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +53,11 @@ public final class CollisionFinder {
   private final CollisionSearch.Builder search;
   private final PageReadStack reads;
 
-  /** The collisions of the current range, by version. */
-  private final Map<Long, Collision> collisions = new TreeMap<>();
+  private final Function<PagePins, LongPredicate> undoneReader;
+  private final PageStore pages;
+
+  /** The pairs of writes with one id in the current range. */
+  private final List<Collision> pairs = new ArrayList<>();
 
   private Runnable onRangeRead = () -> {};
   private @Nullable PageFailure failure;
@@ -58,6 +65,7 @@ public final class CollisionFinder {
   /** The id {@code request} may be the one at {@code index} of an older page. */
   private record Candidate(StoredRequest request, int index) {}
 
+  /** {@code undoneReader} reads the key's state, and may miss a page. */
   public CollisionFinder(
       String key,
       Scheduler scheduler,
@@ -66,11 +74,14 @@ public final class CollisionFinder {
       List<IdRun> runs,
       long nowSeconds,
       CollisionSearch search,
+      Function<PagePins, LongPredicate> undoneReader,
       Consumer<CollisionSearch> onDone) {
     this.key = key;
     this.scheduler = scheduler;
     this.reads = new PageReadStack(pages, () -> onRangeRead.run());
     this.settings = settings;
+    this.pages = pages;
+    this.undoneReader = undoneReader;
     this.runs = runs;
     this.nowSeconds = nowSeconds;
     this.search = search.toBuilder();
@@ -132,7 +143,8 @@ public final class CollisionFinder {
         olderRuns.stream()
             .mapToLong(older -> findLastKey(older, firstKey, MAX_RANGE_PAGE_COUNT))
             .reduce(findLastKey(run, firstKey, 1), Math::min);
-    onRangeRead = () -> finishRange(lastVersion, lastKey, next);
+    onRangeRead =
+        () -> removeUndonePairs(new PagePins(), () -> finishRange(lastVersion, lastKey, next));
     queueRead(
         getFilterAddress(run, IdReader.findPageIndex(run, firstKey)).toIdPage(),
         page -> {
@@ -240,10 +252,28 @@ public final class CollisionFinder {
     if (later.timestampMillis() != StoredRequest.NO_TIMESTAMP) {
       collision.setTimestampMillis(later.timestampMillis());
     }
-    collisions.merge(
-        later.version(),
-        collision.build(),
-        (left, right) -> left.getFirstVersion() < right.getFirstVersion() ? left : right);
+    pairs.add(collision.build());
+  }
+
+  /** A restore frees the ids of the writes that it undoes. */
+  private void removeUndonePairs(PagePins pins, Runnable next) {
+    if (!pairs.isEmpty() && failure == null) {
+      try {
+        LongPredicate isUndone = undoneReader.apply(pins);
+        pairs.removeIf(
+            pair -> isUndone.test(pair.getFirstVersion()) || isUndone.test(pair.getVersion()));
+      } catch (PageMissException e) {
+        pages.loadMisses(
+            pins,
+            PageStore.Priority.BACKGROUND,
+            loadFailure -> {
+              failure = loadFailure;
+              removeUndonePairs(pins, next);
+            });
+        return;
+      }
+    }
+    next.run();
   }
 
   private void finishRange(long lastVersion, long lastKey, Runnable next) {
@@ -257,13 +287,20 @@ public final class CollisionFinder {
       onDone.accept(search.clearExpiredVersion().build());
       return;
     }
+    Map<Long, Collision> collisions = new TreeMap<>();
+    for (Collision pair : pairs) {
+      collisions.merge(
+          pair.getVersion(),
+          pair,
+          (left, right) -> left.getFirstVersion() < right.getFirstVersion() ? left : right);
+    }
     search.setCount(search.getCount() + collisions.size());
     search.getLatestList().forEach(listed -> collisions.put(listed.getVersion(), listed));
     search.clearLatest();
     collisions.values().stream()
         .skip(Math.max(0, collisions.size() - MAX_LISTED_COUNT))
         .forEach(search::addLatest);
-    collisions.clear();
+    pairs.clear();
     if (lastKey == Long.MAX_VALUE) {
       advanceTo(lastVersion);
     } else {

@@ -34,6 +34,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,7 @@ final class CheckpointWriter {
    * @param erasedVersion the version of the latest erasure, below which results are omitted
    * @param newestNames the values that stay in the buffer, as the likeliest to be rewritten
    * @param ids of which the first {@code idCount}, with a size of {@code idBytes}, are captured
+   * @param undoneReader reads the current state, which may have a later version
    */
   record Capture(
       Layout layout,
@@ -98,7 +101,8 @@ final class CheckpointWriter {
       IdRecords ids,
       int idCount,
       long idBytes,
-      boolean idFlushRequested) {}
+      boolean idFlushRequested,
+      Function<PagePins, LongPredicate> undoneReader) {}
 
   /** The new layout, whose pages are all stored, and what remains in the buffers. */
   record Result(
@@ -406,6 +410,7 @@ final class CheckpointWriter {
             runs,
             capture.time().getEarliestSeconds(),
             marksExpiry ? markExpiry() : capture.layout().collisions(),
+            capture.undoneReader(),
             this::finish)
         .searchRanges(rangeCount);
   }

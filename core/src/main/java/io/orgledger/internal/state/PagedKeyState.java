@@ -768,7 +768,8 @@ final class PagedKeyState implements KeyState {
             records,
             records.getCount(),
             records.getSizeBytes(),
-            idFlushRequested);
+            idFlushRequested,
+            pins -> UndoneRanges.decodePredicate(get(UndoneRanges.ENTRY_NAME, pins)));
     idFlushRequested = false;
     Consumer<CheckpointWriter.Result> onWritten =
         result -> {

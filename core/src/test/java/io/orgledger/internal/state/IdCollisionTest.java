@@ -3,6 +3,7 @@ package io.orgledger.internal.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.CollisionSearch;
@@ -82,6 +83,31 @@ class IdCollisionTest {
     }
 
     assertThat(state.getCollisions().getCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1"})
+  void countsReuseUnlessRestoreHasUndoneFirstWrite(long targetVersion, long expectedCount) {
+    Request original = writeEvent();
+    flushAfter(Duration.ZERO);
+    var undone =
+        new Mutation(
+            UndoneRanges.ENTRY_NAME,
+            UndoneRanges.appendRange(null, targetVersion, state.getVersion()));
+    fixture.write(state, fixture.createRequest().build(), undone);
+    // These move the ranges from the head to a page.
+    for (int index = 0; index < 50; index++) {
+      var entry = new Mutation("entry-" + index, ByteString.copyFrom(new byte[40]));
+      fixture.write(state, fixture.createRequest().build(), entry);
+    }
+    flushAfter(Duration.ofHours(49));
+
+    fixture.write(state, changeTimestamp(original));
+    for (int day = 0; day < 7; day++) {
+      flushAfter(Duration.ofDays(1));
+    }
+
+    assertThat(fixture.getCounter("id_collisions_total")).isEqualTo(expectedCount);
   }
 
   @Test
