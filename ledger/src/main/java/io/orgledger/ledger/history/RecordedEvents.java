@@ -19,14 +19,16 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the events in change records. */
 public final class RecordedEvents {
   /**
-   * An event is saved at most an hour before its timestamp, by a holder whose clock may be behind
-   * by up to the maximum skew.
+   * The time of a record is at most an hour before the timestamp of its event. The second hour is
+   * slack for the usage of an application's own commands.
    */
   static final Duration MAX_TIMESTAMP_LEAD = Duration.ofHours(2);
 
@@ -76,6 +78,8 @@ public final class RecordedEvents {
     }
     List<RecordedEvent> events = new ArrayList<>();
     List<EntryChange> entries = change.listEntries();
+    Map<String, EntryChange> entriesByName = new HashMap<>();
+    entries.forEach(entry -> entriesByName.put(entry.name(), entry));
     String prefix = NAMESPACE.qualifyName(EntryNames.METER_PREFIX);
     for (EntryChange entry : entries) {
       byte[] newValue = entry.newValue();
@@ -85,7 +89,7 @@ public final class RecordedEvents {
             entry.oldValue() != null ? entry.oldValue() : findOldMeter(entries, meter);
         List<UsageEvent> included =
             entry.isOldValueKnown()
-                ? UsageChanges.findIncludedEvents(meter, oldValue, newValue)
+                ? UsageChanges.findIncludedEvents(meter, oldValue, newValue, entriesByName)
                 : null;
         if (included == null) {
           throw new RejectedException(

@@ -1,11 +1,18 @@
 package io.orgledger.ledger.usage;
 
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
+
 import io.orgledger.api.Change;
 import io.orgledger.api.EntryChange;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.BinaryReader;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the usage in the change records of an organization. */
@@ -22,23 +29,34 @@ public final class UsageChanges {
 
   /**
    * Returns the usage that a command which includes {@link Usage#RECORD} has added to a meter, as
-   * one event for each quarter hour. Returns null if the entry does not show all their times.
+   * one event for each quarter hour. Returns null if the entries do not show all their times.
    *
    * @param oldValue that of the meter's entry, or null for a new meter
+   * @param entriesByName all changes of the write, by their qualified names
    */
   public static @Nullable List<UsageEvent> findIncludedEvents(
-      String meter, byte @Nullable [] oldValue, byte[] newValue) {
+      String meter,
+      byte @Nullable [] oldValue,
+      byte[] newValue,
+      Map<String, EntryChange> entriesByName) {
     MeterEntry before = oldValue == null ? new MeterEntry() : MeterEntry.decode(oldValue);
     MeterEntry after = MeterEntry.decode(newValue);
     BigDecimal remainder = after.getTotal().subtract(before.getTotal());
     List<UsageEvent> events = new ArrayList<>();
-    for (Slot slot : remainder.signum() == 0 ? List.<Slot>of() : after.getSlots()) {
-      BigDecimal quantity = slot.quantity();
-      for (Slot oldSlot : before.getSlots()) {
-        if (oldSlot.quarterHour() == slot.quarterHour()) {
-          quantity = quantity.subtract(oldSlot.quantity());
-        }
-      }
+    if (remainder.signum() == 0) {
+      return events;
+    }
+    List<Slot> oldSlots = new ArrayList<>(before.getSlots());
+    List<Slot> newSlots = new ArrayList<>(after.getSlots());
+    if (!addHistorySlots(meter, entriesByName, oldSlots, newSlots)) {
+      return null;
+    }
+    Map<Integer, BigDecimal> oldQuantities = new HashMap<>();
+    oldSlots.forEach(slot -> oldQuantities.put(slot.quarterHour(), slot.quantity()));
+    newSlots.sort(Comparator.comparingInt(Slot::quarterHour));
+    for (Slot slot : newSlots) {
+      BigDecimal quantity =
+          slot.quantity().subtract(oldQuantities.getOrDefault(slot.quarterHour(), BigDecimal.ZERO));
       if (quantity.signum() != 0 && !slot.isEmpty()) {
         events.add(
             new UsageEvent(meter, quantity, Instant.ofEpochMilli(slot.toSum().latestMillis()), 0));
@@ -46,6 +64,46 @@ public final class UsageChanges {
       }
     }
     return remainder.signum() == 0 ? events : null;
+  }
+
+  /**
+   * Adds the slots of the changed entries of the {@link MeterHistory}. Returns false if one of
+   * their old values is not known.
+   */
+  private static boolean addHistorySlots(
+      String meter,
+      Map<String, EntryChange> entriesByName,
+      List<Slot> oldSlots,
+      List<Slot> newSlots) {
+    EntryChange block = entriesByName.get(NAMESPACE.qualifyName(EntryNames.ofUsageBlock(meter)));
+    EntryChange index = entriesByName.get(NAMESPACE.qualifyName(EntryNames.ofDayIndex(meter)));
+    if (block != null) {
+      oldSlots.addAll(decodeSlots(block.oldValue()));
+      newSlots.addAll(decodeSlots(block.newValue()));
+    }
+    boolean isKnown = block == null || block.isOldValueKnown();
+    if (index == null) {
+      return isKnown;
+    }
+    DayIndex oldIndex = DayIndex.decode(index.oldValue());
+    for (int day :
+        DayIndex.decode(index.newValue()).listUnbilledDays(Long.MIN_VALUE, Long.MAX_VALUE)) {
+      EntryChange entry =
+          entriesByName.get(NAMESPACE.qualifyName(EntryNames.ofUsageDay(day, meter)));
+      if (entry != null) {
+        newSlots.addAll(decodeSlots(entry.newValue()));
+        // The entry of a billed day is replaced unread, and counts for nothing.
+        if (oldIndex.hasUnbilledUsage(day)) {
+          oldSlots.addAll(decodeSlots(entry.oldValue()));
+          isKnown &= entry.isOldValueKnown();
+        }
+      }
+    }
+    return isKnown && index.isOldValueKnown();
+  }
+
+  private static List<Slot> decodeSlots(byte @Nullable [] value) {
+    return value == null ? List.of() : Slot.readSlots(new BinaryReader(value));
   }
 
   /** Returns the usage of voided invoices that {@code entry} shows a write to have billed. */
