@@ -40,8 +40,8 @@ The target for all costs is $0.10, so the default is 15 minutes. A key that only
 
 Rule 22 saved waiting writes in the head only if a log lists the key. An idle key's entry serves as well, as long as the write leaves the due time unchanged and starts no erasure. A first write therefore takes one get and one put.
 
-If the new holder then crashes before its acquire, the entry lacks the expiry of that write's request id. The id stays until the key's next holder, which for a key without an entry is its next request. An entry for every idle key would
-close that, but only by waking keys that have nothing to do.
+If the new holder then crashes before its acquire, the entry lacks the expiry of that write's request id. The head therefore saves writes only if the entry wakes the key for earlier ids.
+An entry for every idle key would also close that gap, but only by waking keys that have nothing to do.
 
 ## What failed
 

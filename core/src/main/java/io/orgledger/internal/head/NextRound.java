@@ -52,11 +52,13 @@ public final class NextRound {
    * Returns whether the head may save writes that lead to {@code state} (safety rule 22). Should
    * the new holder fail before its acquire, only the ended round's listing gets the key another
    * holder, and does so by the due time in that listing. An idle key has only its entry in the due
-   * index, which knows of no erasure (rule 42).
+   * index, which knows of no erasure (rule 42). A new request id expires only if that entry wakes
+   * the key for its earlier ones.
    */
   public boolean allowsWrites(KeyState state) {
     boolean isIndexed =
         idleMark != null
+            && idleMark.getIdExpiryMillis() != 0
             && !state.isErasurePending()
             && state.getDelayStartMillis() == idleMark.getDelayStartMillis();
     return (isListed || isIndexed) && state.getNextDueMillis() == startDueMillis;

@@ -76,8 +76,9 @@ final class DueIndexAudit {
     check(
         head.getSnapshot().getBuffer().getNextDueMillis()
                 == previous.getSnapshot().getBuffer().getNextDueMillis()
+            && previous.getIdle().getIdExpiryMillis() != 0
             && !hasPendingErasure(head),
-        "rule 42: key=%s: round %d starts with an erasure or a due time that the index does not know",
+        "rule 42: key=%s: round %d starts with an erasure, an id expiry or a due time that the index does not know",
         head.getKey(),
         head.getRound());
   }

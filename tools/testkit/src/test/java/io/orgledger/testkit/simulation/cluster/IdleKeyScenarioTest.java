@@ -219,6 +219,24 @@ class IdleKeyScenarioTest {
   }
 
   @Test
+  void dropsIdOfFirstWriteAfterCrash() {
+    SimulatedReplica replica = scenario.startReplica("a");
+    scenario.skipTime(replica, Duration.ZERO);
+    scenario.saveWrites(replica, 1);
+    waitUntilIdle();
+    skipDays(replica, 45);
+    assertThat(scenario.audit.getDueEntries()).isEmpty();
+
+    scenario.saveWrites(replica, 1);
+    replica.getProcess().crash();
+    skipDays(scenario.startReplica("b"), 45);
+
+    assertThat(scenario.getHead().hasIdle()).isTrue();
+    assertThat(scenario.getHead().getSnapshot().getBuffer().hasIds()).isFalse();
+    assertThat(scenario.getHead().getSnapshot().getIdRunsList()).isEmpty();
+  }
+
+  @Test
   void dropsExpiredIdsOfIdleKey() {
     SimulatedReplica replica = scenario.startReplica("a");
     scenario.skipTime(replica, Duration.ZERO);
@@ -226,10 +244,7 @@ class IdleKeyScenarioTest {
     waitUntilIdle();
     long firstIdleRound = scenario.getHead().getRound();
 
-    for (int day = 0; day < 45; day++) {
-      scenario.skipTime(replica, Duration.ofDays(1));
-      scenario.world.runFor(Duration.ofSeconds(20));
-    }
+    skipDays(replica, 45);
 
     assertThat(scenario.getHead().hasIdle()).isTrue();
     assertThat(scenario.getHead().getSnapshot().getBuffer().hasIds()).isFalse();
@@ -348,6 +363,13 @@ class IdleKeyScenarioTest {
   private ClientWrite createTimer(String key, Duration delay) {
     return cluster.createWrite(
         key, Kind.SET_TIMER, 0, (int) delay.toMillis(), /* timestamped= */ true);
+  }
+
+  private void skipDays(SimulatedReplica replica, int dayCount) {
+    for (int day = 0; day < dayCount; day++) {
+      scenario.skipTime(replica, Duration.ofDays(1));
+      scenario.world.runFor(Duration.ofSeconds(20));
+    }
   }
 
   private void waitUntilIdle() {
