@@ -279,9 +279,9 @@ final class QuorumRequests {
       if (getMarkerNumber(index) == 0) {
         continue;
       }
-      if (request.hasDiscarded(index)) {
+      if (request.hasDiscarded(index) || buckets.get(index).lacksMarker) {
         causes.add(ZonalSets.describeBucket(bucket) + " has lost data or has a damaged slot");
-      } else if (!request.hasCounted(index) && (buckets.get(index).late || !request.hasQuorum())) {
+      } else if (request.isUnanswered(index) && (buckets.get(index).late || !request.hasQuorum())) {
         causes.add(ZonalSets.describeBucket(bucket) + " does not answer");
       }
     }
@@ -305,6 +305,7 @@ final class QuorumRequests {
     private Answers<T> answers = new Answers<>(new ArrayList<>(), new ArrayList<>());
     private StoreClient attemptClient;
     private int attemptNumber;
+    private int startInspectionCount;
     private int countedMask;
     private int discardedMask;
     private boolean awaitsThirdAnswer;
@@ -332,6 +333,7 @@ final class QuorumRequests {
 
     void startAttempt() {
       int number = ++attemptNumber;
+      startInspectionCount = inspectionCount;
       attemptClient = client.createScopedClient(() -> !finished && attemptNumber == number);
       answers = new Answers<>(new ArrayList<>(), new ArrayList<>());
       countedMask = 0;
@@ -382,6 +384,12 @@ final class QuorumRequests {
 
     boolean hasCounted(int index) {
       return (countedMask & (1 << index)) != 0;
+    }
+
+    /** An attempt that has begun since the last inspection has had no time for its answers. */
+    boolean isUnanswered(int index) {
+      boolean isRecent = attemptNumber > 1 && inspectionCount - startInspectionCount <= 1;
+      return !hasCounted(index) && (!isRecent || buckets.get(index).late);
     }
 
     boolean hasDiscarded(int index) {

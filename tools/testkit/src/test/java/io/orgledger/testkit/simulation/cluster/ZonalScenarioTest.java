@@ -292,6 +292,26 @@ class ZonalScenarioTest {
   }
 
   @Test
+  void namesOnlyEmptiedBucketIfReadCannotDecideSingleCopy() {
+    startAttachedGroup();
+    dropSegments(third);
+    scenario.saveWrites(holder, 1);
+    cluster.getLiveReplicas().forEach(replica -> replica.getProcess().crash());
+    first.restoreObjects(Map.of());
+    // The reader then spends most of its time in attempts without an answer.
+    buckets.forEach(
+        bucket -> bucket.addRule(request -> true, StoreFault.NONE, Duration.ofMillis(200)));
+    cluster.allowDamage();
+
+    Call read = cluster.submitStoreRead(KEY);
+    world.waitUntil(read::isDone, Duration.ofSeconds(25));
+
+    assertThat(read.getResponse().getErrorMessage())
+        .contains("s3://zonal-0/ has lost data")
+        .doesNotContain("does not answer");
+  }
+
+  @Test
   void failsStoreReadThatCannotDecideSingleCopy() {
     startAttachedGroup();
     dropSegments(third);
