@@ -58,6 +58,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [With the commit stream, a slow store link fails writes](fixed/commit/stream-saturates-link.md)
 - [Restarts of a stuck key's successor postponed the trim of its log](fixed/commit/successor-restarts-postpone-trim.md)
 - [A versioned bucket kept erased content](fixed/commit/versioned-bucket-erasure.md)
+- [An undecidable read blamed zonal buckets that answered](fixed/commit/undecided-read-names-wrong-buckets.md)
 
 ## Fixed: http
 
@@ -144,6 +145,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`void` needed no confirmation after a late payment of another amount](fixed/ledger/void-after-mismatched-payment.md)
 - [A full survivor ran no job of the logs that waited for memory](fixed/ledger/waiting-logs-run-no-jobs.md)
 - [Webhooks went only to the first address of the receiver](fixed/ledger/webhook-uses-first-address.md)
+- [Listings failed over usage of an older quarter hour from a custom command](fixed/ledger/included-usage-of-older-quarter-hour.md)
 
 ## Fixed: library
 
@@ -206,6 +208,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A replica that reached no running peer was ready](fixed/membership/unreachable-joiner-is-ready.md)
 - [A withdrawn replica got no answers through a relay](fixed/membership/withdrawn-replica-gets-no-relayed-answer.md)
 - [A withdrawn replica did not find its only peer's new log](fixed/membership/withdrawn-replica-loses-peer.md)
+- [One 409 ended the probes of an idle shard](fixed/membership/conflict-ends-idle-probes.md)
 
 ## Fixed: operations
 
@@ -315,6 +318,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A survivor took over more keys than its heap fits](fixed/ownership/takeovers-ignore-heap.md)
 - [A damaged partition of the due index stopped its jobs](fixed/ownership/damaged-due-index.md)
 - [In a quick deploy, a write could wait over a second at its key's target](fixed/ownership/write-waits-at-target.md)
+- [The first request id of an idle key did not expire after a crash](fixed/ownership/first-id-of-idle-key-stays.md)
 
 ## Fixed: state
 
@@ -336,6 +340,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Continuous restarts starve the checkpoints of large organizations](fixed/state/restarts-starve-large-checkpoints.md)
 - [The upgrade scan skipped a key whose read timed out](fixed/state/scan-skips-timed-out-key.md)
 - [Small changes were counted by their encoded size](fixed/state/small-changes-exhaust-heap.md)
+- [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
+- [An id that a restore had undone counted as a collision](fixed/state/undone-id-counts-as-collision.md)
 
 ## Fixed: store
 
@@ -389,3 +395,4 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A holder with a wrong clock collected nothing](fixed/time/webhook-timestamp-of-wrong-clock.md)
 - [A starting replica trusted the wrong clock](fixed/time/wrong-clock-at-startup.md)
 - [One holder's wrong clock had final effects](fixed/time/wrong-holder-clock.md)
+- [A listing omitted events that were saved while a clock was far behind](fixed/time/record-precedes-its-event.md)

@@ -55,7 +55,7 @@ final class ChangeScan {
       Runnable onEnded) {
     new KeyStream(
             operation.scheduler,
-            operation.session.client.createScopedClient(operation::isActive),
+            operation.createClient(),
             latest,
             root,
             range,

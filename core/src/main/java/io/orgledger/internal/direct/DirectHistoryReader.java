@@ -184,7 +184,7 @@ public final class DirectHistoryReader implements HistoryReader {
         operation ->
             new FeedRead(
                     operation.scheduler,
-                    operation.session.client.createScopedClient(operation::isActive),
+                    operation.createClient(),
                     cursor,
                     limits,
                     page -> operation.complete(convertPage(page)),

@@ -9,6 +9,7 @@ import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ShardProbe;
+import io.orgledger.internal.store.StoreClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -102,6 +103,11 @@ final class StoreOperation<T> {
     readKey = null;
     writtenName = name;
     reportProgress();
+  }
+
+  /** Returns a client that ends with this operation. Each page of its listings is progress. */
+  StoreClient createClient() {
+    return session.client.createObservedClient(this::isActive, this::reportProgress);
   }
 
   /** Restarts the timeout. */

@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +25,7 @@ import io.orgledger.internal.store.Compression;
 import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
+import io.orgledger.internal.time.RetentionPeriods;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -215,7 +217,7 @@ public final class ChangeLog {
       return onSaved;
     }
     Request request = change.origin().request();
-    long causeTime = Math.max(previousTime, request == null ? 0 : request.getCausalTime());
+    long causeTime = Math.max(previousTime, request == null ? 0 : getCauseTime(request));
     long time = clock.takeTime(causeTime, change.nowMillis());
     state.setChangeTime(time);
     if (change.isErasure()) {
@@ -234,6 +236,15 @@ public final class ChangeLog {
     openChunk.addTime(time);
     recordCount.increment();
     return countUnsaved(onSaved);
+  }
+
+  /**
+   * If the holder's clocks disagree, the later one can admit a timestamp while the earlier one
+   * dates the write. Readers of a range of timestamps rely on this bound to skip earlier records.
+   */
+  private static long getCauseTime(Request request) {
+    long admissionMillis = request.getIdTimestampMillis() - RetentionPeriods.FUTURE_MILLIS;
+    return Math.max(request.getCausalTime(), MILLISECONDS.toMicros(admissionMillis) - 1);
   }
 
   private long getPreviousTime(KeyState state) {

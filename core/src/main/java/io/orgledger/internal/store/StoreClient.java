@@ -45,6 +45,7 @@ public final class StoreClient {
   private final BooleanSupplier isActive;
   private IntConsumer tooLargeHandler = sizeBytes -> {};
   private final SharedState shared;
+  private Runnable onListingContinued = () -> {};
 
   /** A store whose clients share their budgets, and what they know of its failures. */
   interface SharedState {
@@ -130,7 +131,19 @@ public final class StoreClient {
 
   /** Returns a client of the same store, whose operations can outlast those of this one. */
   public StoreClient createClient(BooleanSupplier isNeeded) {
-    return new StoreClient(store, scheduler, isNeeded, shared);
+    var client = new StoreClient(store, scheduler, isNeeded, shared);
+    client.onListingContinued = onListingContinued;
+    return client;
+  }
+
+  /**
+   * Like {@link #createScopedClient}. That client, and those created from it, run {@code
+   * onContinued} between the pages of a listing.
+   */
+  public StoreClient createObservedClient(BooleanSupplier isNeeded, Runnable onContinued) {
+    StoreClient client = createScopedClient(isNeeded);
+    client.onListingContinued = onContinued;
+    return client;
   }
 
   /** See {@link ObjectStore#getZonalSet}. */
@@ -358,6 +371,7 @@ public final class StoreClient {
           if (page.continuationToken() == null) {
             callback.accept(names);
           } else {
+            onListingContinued.run();
             listPages(prefix, page.continuationToken(), names, callback, onDenied);
           }
         },

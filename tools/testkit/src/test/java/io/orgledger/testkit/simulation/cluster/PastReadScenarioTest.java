@@ -16,10 +16,12 @@ import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest.Method;
 import io.orgledger.testkit.simulation.cluster.SimulatedCluster.ClientWrite;
 import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.SimulatedHistory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +110,40 @@ class PastReadScenarioTest {
 
     assertThat(scenario.audit.getRoot(holder.getLogId()).hasAttachment()).isEqualTo(isAttached);
     assertThat(readSize(7, 0)).isEqualTo(7);
+  }
+
+  @Test
+  void recordFollowsTimestampOfItsRequestWhileStoreClockIsBehind() {
+    scenario = new Scenario(ClusterSettings.DEFAULT.withHistory(ArchiveScenarioTest.SMALL_FILES));
+    scenario.store.jumpClock(Duration.ofDays(-14));
+    SimulatedReplica holder = scenario.startReplica("a");
+    reader = new SimulatedHistory(scenario.world, scenario.audit, "past-reader").getReader();
+    Instant minTime = Instant.ofEpochMilli(scenario.world.getWallMillis()).minusSeconds(3601);
+
+    scenario.saveWrites(holder, 3);
+
+    assertThat(listChanges(ChangeRange.ofVersionsAfter(0).withAfterTime(minTime))).hasSize(3);
+  }
+
+  @Test
+  void listingOfManyPagesOutlastsTimeoutOfRead() {
+    SimulatedReplica holder = startCluster(ClusterSettings.DEFAULT);
+    scenario.store.addRule(
+        request -> request.isPut(ObjectNames.HISTORY_PREFIX), StoreFault.FAIL, Duration.ZERO);
+    putEntry(holder, 0, 1);
+    scenario.world.waitUntil(
+        () ->
+            scenario.store.getObjects().keySet().stream()
+                    .filter(name -> name.startsWith(ObjectNames.INTERVAL_PREFIX))
+                    .count()
+                > 40,
+        Duration.ofMinutes(10));
+    holder.getProcess().crash();
+    scenario.store.setListPageSize(1);
+    scenario.store.addRule(
+        request -> request.method() == Method.LIST, StoreFault.NONE, Duration.ofSeconds(1));
+
+    assertThat(listChanges(ChangeRange.RETAINED)).hasSize(1);
   }
 
   @Test
