@@ -58,7 +58,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [With the commit stream, a slow store link fails writes](fixed/commit/stream-saturates-link.md)
 - [Restarts of a stuck key's successor postponed the trim of its log](fixed/commit/successor-restarts-postpone-trim.md)
 - [A versioned bucket kept erased content](fixed/commit/versioned-bucket-erasure.md)
-- [An undecidable read blamed zonal buckets that answered](fixed/commit/undecided-read-names-wrong-buckets.md)
+- [An undecided read of zonal buckets was reported as corruption](fixed/commit/undecided-read-names-wrong-buckets.md)
 
 ## Fixed: http
 

@@ -1,13 +1,17 @@
-# An undecidable read blamed zonal buckets that answered
+# An undecided read of zonal buckets was reported as corruption
 
-**Found by** seed 113003301, at fbc577c2.
+**Found by** seed 113003301 at fbc577c2, and seed 124001949 at 92ef8827.
 
-**Symptom.** A past read failed, and said that none of the three zonal buckets answers.
+**Symptom.** A read without a replica failed as corrupt, and said that none of the three zonal buckets answers. A standby would have stored such a key as damaged.
 
-**Cause.** One bucket had been rolled back, a segment's only other copy was in the second, and no replica survived long enough to seal the log in 15 s. Rule 31 requires the refusal until that seal.
-The error described the read's latest attempt, which had just begun.
+**Cause.** One bucket was rolled back or unreachable, a segment's only other copy was in the second, and no replica survived long enough to seal the log in 15 s. Rule 31 forbids an answer until that seal.
+But nothing was damaged, and the error described the read's latest attempt, which had just begun.
 
-**Fix.** The error names a bucket whose marker is gone, and gives a repeated attempt a second for its answers.
-The simulator's check was too strict: while faults last, it now accepts a past read that is refused because a zonal bucket has lost data.
+**Fix.** Unless too many buckets have lost data, the failure is transient: a tool reports a timeout, and a standby repeats its read. The error names a bucket whose marker is gone, and gives a repeated attempt a second for its answers.
+The simulator accepts that timeout from a store read, and still requires each read after the faults to succeed.
 
-**Test.** `ZonalScenarioTest.namesOnlyEmptiedBucketIfReadCannotDecideSingleCopy`.
+**Rejected.** Waiting without a limit: `fsck` has no timeout of its own there, and a tool's timeout would not name the buckets.
+
+**Left.** A takeover answers such a failure with `corrupt_state`, which is retryable.
+
+**Test.** `ZonalScenarioTest.timesOutAndNamesEmptiedBucketIfReadCannotDecideSingleCopy`.

@@ -91,7 +91,9 @@ final class StoredKey {
     if (!operation.isActive()) {
       return;
     }
-    if (result instanceof StoredKeyLoader.Corrupt corrupt) {
+    if (result instanceof StoredKeyLoader.Corrupt corrupt && corrupt.isTransient()) {
+      operation.failAsTimeout(corrupt.reason(), /* limitedToKey= */ true);
+    } else if (result instanceof StoredKeyLoader.Corrupt corrupt) {
       operation.failAsCorrupt(corrupt.reason());
     } else if (result instanceof StoredKeyLoader.Loaded loaded) {
       reading.onLoaded.accept(new StoredKey(reading, loaded));

@@ -54,8 +54,16 @@ public final class StoredKeyLoader {
   /** The key has neither a head nor a creation marker. */
   public record Absent() implements Result {}
 
-  /** The head is damaged or deleted, or its log is damaged or incomplete. */
-  public record Corrupt(String reason) implements Result {}
+  /**
+   * The head is damaged or deleted, or its log is damaged or incomplete.
+   *
+   * @param isTransient see {@link LogReader.Unreadable#isTransient}
+   */
+  public record Corrupt(String reason, boolean isTransient) implements Result {
+    public Corrupt(String reason) {
+      this(reason, /* isTransient= */ false);
+    }
+  }
 
   public StoredKeyLoader(StoreClient store, StateStore stateStore) {
     this(store, stateStore, DEFAULT_CACHE_BYTES);
@@ -257,7 +265,8 @@ public final class StoredKeyLoader {
           } else if (!(result instanceof NotModified)) {
             callback.accept(new Corrupt("object " + name + ": deleted during the read"));
           } else if (!(log instanceof LogReader.Records records)) {
-            callback.accept(new Corrupt(((LogReader.Unreadable) log).reason()));
+            var unreadable = (LogReader.Unreadable) log;
+            callback.accept(new Corrupt(unreadable.reason(), unreadable.isTransient()));
           } else if (stored.isUnstartedIn(records.image())) {
             callback.accept(
                 new Corrupt(

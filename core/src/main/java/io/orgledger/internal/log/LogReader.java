@@ -55,10 +55,12 @@ public final class LogReader {
    * The root or a run that it references is absent or damaged.
    *
    * @param isRootAbsent also true for an undamaged log before its first commit
+   * @param isTransient whether an undamaged log only lacks the answers of its zonal buckets
    */
-  public record Unreadable(String reason, boolean isRootAbsent) implements Result {
+  public record Unreadable(String reason, boolean isRootAbsent, boolean isTransient)
+      implements Result {
     public Unreadable(String reason) {
-      this(reason, false);
+      this(reason, /* isRootAbsent= */ false, /* isTransient= */ false);
     }
   }
 
@@ -213,14 +215,22 @@ public final class LogReader {
           if (cached != null && result instanceof NotModified) {
             callback.accept(new Records(cached, Map.of()));
           } else if (!(result instanceof Found found)) {
-            callback.accept(new Unreadable("object " + rootName + ": absent", true));
+            callback.accept(
+                new Unreadable(
+                    "object " + rootName + ": absent",
+                    /* isRootAbsent= */ true,
+                    /* isTransient= */ false));
           } else if (missing != null && missing.rootEtag().equals(found.etag())) {
             callback.accept(missing.toResult());
           } else {
             var onRoot =
                 new StreamReader.Callback(
                     (root, etag) -> readIndexes(root, etag, callback),
-                    reason -> callback.accept(new Unreadable(reason)));
+                    reason -> callback.accept(new Unreadable(reason)),
+                    reason ->
+                        callback.accept(
+                            new Unreadable(
+                                reason, /* isRootAbsent= */ false, /* isTransient= */ true)));
             if (readsSlots) {
               stream.extendRoot(found, onRoot);
             } else {

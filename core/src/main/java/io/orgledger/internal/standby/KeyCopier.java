@@ -134,7 +134,9 @@ final class KeyCopier {
           key,
           reservation,
           result -> {
-            if (result instanceof StoredKeyLoader.Corrupt corrupt) {
+            if (result instanceof StoredKeyLoader.Corrupt corrupt && corrupt.isTransient()) {
+              loadKey(round, pages);
+            } else if (result instanceof StoredKeyLoader.Corrupt corrupt) {
               round.end(new KeyRound.Damaged(corrupt.reason()));
             } else if (!(result instanceof StoredKeyLoader.Loaded loaded)
                 || loaded.state().getVersion() < request.version()) {

@@ -176,8 +176,10 @@ final class QuorumRequests {
             onRead.run();
           } else {
             failRequests(
-                "object %s: absent or damaged, so the zonal buckets must be given"
-                    .formatted(ZonalNames.getSetName(getSetId())));
+                new Failure(
+                    "object %s: absent or damaged, so the zonal buckets must be given"
+                        .formatted(ZonalNames.getSetName(getSetId())),
+                    /* isTransient= */ false));
           }
         });
   }
@@ -245,7 +247,7 @@ final class QuorumRequests {
           if (stored != null
               && (stored.getSequence() > root.getSequence()
                   || stored.getState() != LogState.LOG_STATE_OPEN)) {
-            failRequests(null);
+            failRequests(new Failure(null, /* isTransient= */ false));
           } else {
             readSet(client, () -> finishInspection(client));
           }
@@ -263,7 +265,7 @@ final class QuorumRequests {
     runningRequests.forEach(request -> request.inspectionCount++);
     boolean isOverdue = oldest.inspectionCount == MAX_INSPECTION_COUNT;
     if (oldest.isHopeless() || (isOverdue && !isFence)) {
-      failRequests(describeFailure(oldest));
+      failRequests(new Failure(describeFailure(oldest), !oldest.isHopeless()));
       return;
     }
     if (isOverdue) {
@@ -289,8 +291,8 @@ final class QuorumRequests {
         .formatted(ObjectNames.formatLogId(root.getLogId()), causes);
   }
 
-  private void failRequests(@Nullable String damage) {
-    failure = new Failure(damage);
+  private void failRequests(Failure cause) {
+    failure = cause;
     inspector = null;
     List.copyOf(runningRequests).forEach(request -> request.finish(/* hasResult= */ false));
   }

@@ -57,8 +57,19 @@ public final class SlotScan {
   private int pendingCount;
   private @Nullable String damage;
 
-  /** Gets the batches in ascending order, or the reason why a slot is unreadable. */
-  public record Callback(Consumer<List<StreamBatch>> onBatches, Consumer<String> onDamage) {}
+  /**
+   * Gets the batches in ascending order, or the reason why a slot is unreadable.
+   *
+   * @param onUnavailable ends a read that has waited too long for zonal buckets; a fence waits on
+   */
+  public record Callback(
+      Consumer<List<StreamBatch>> onBatches,
+      Consumer<String> onDamage,
+      Consumer<String> onUnavailable) {
+    public Callback(Consumer<List<StreamBatch>> onBatches, Consumer<String> onDamage) {
+      this(onBatches, onDamage, onDamage);
+    }
+  }
 
   /**
    * Unless {@code requiresListing}, a read continues if its first listing times out. It then misses
@@ -185,6 +196,8 @@ public final class SlotScan {
     }
     if (failure.damage() == null) {
       callback.onBatches().accept(List.of());
+    } else if (failure.isTransient()) {
+      callback.onUnavailable().accept(failure.damage());
     } else {
       callback.onDamage().accept(failure.damage());
     }

@@ -15,8 +15,9 @@ interface SlotSource {
    * Why the requests have no result.
    *
    * @param damage null if the scanned root has been replaced
+   * @param isTransient whether the return of a bucket, or the seal of the log, ends the failure
    */
-  record Failure(@Nullable String damage) {}
+  record Failure(@Nullable String damage, boolean isTransient) {}
 
   /** Lists at least the slots whose segments were saved before this call. */
   void listSlots(StoreClient client, String prefix, Consumer<List<String>> callback);

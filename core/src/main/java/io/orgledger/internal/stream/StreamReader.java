@@ -21,7 +21,8 @@ public final class StreamReader {
   private String scannedEtag = "";
 
   /** Gets the extended root with the ETag of the stored one, or the reason why it is unreadable. */
-  public record Callback(BiConsumer<Root, String> onRoot, Consumer<String> onDamage) {}
+  public record Callback(
+      BiConsumer<Root, String> onRoot, Consumer<String> onDamage, Consumer<String> onUnavailable) {}
 
   public StreamReader(long logId, StoreClient store, boolean requiresListing) {
     this.logId = logId;
@@ -50,7 +51,9 @@ public final class StreamReader {
     decodeRoot(
         rootObject,
         new Callback(
-            (root, etag) -> readSlots(root, etag, firstSequence, callback), callback.onDamage()));
+            (root, etag) -> readSlots(root, etag, firstSequence, callback),
+            callback.onDamage(),
+            callback.onUnavailable()));
   }
 
   private void readSlots(Root root, String etag, long firstSequence, Callback callback) {
@@ -85,6 +88,7 @@ public final class StreamReader {
                 runIfRootUnchanged.accept(
                     () ->
                         callback.onRoot().accept(StreamFormat.appendBatches(root, batches), etag)),
-            reason -> runIfRootUnchanged.accept(() -> callback.onDamage().accept(reason))));
+            reason -> runIfRootUnchanged.accept(() -> callback.onDamage().accept(reason)),
+            reason -> runIfRootUnchanged.accept(() -> callback.onUnavailable().accept(reason))));
   }
 }

@@ -4,6 +4,7 @@ import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.Application;
 import io.orgledger.api.Empty;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.RequestId;
 import io.orgledger.internal.log.RootRegister;
@@ -305,6 +306,8 @@ public final class SimulatedCluster {
             check(
                 damageAllowed
                     || response.getStatus() == Response.Status.STATUS_READ
+                    // Rule 31 can leave a read undecided until the seal. It then times out.
+                    || response.getErrorCode().equals(ErrorCodes.UNAVAILABLE)
                     || world.getStore().wasHiddenSince(ObjectNames.getHeadName(key), startNanos),
                 "promise 4: key=%s: a store read failed: %s",
                 key,

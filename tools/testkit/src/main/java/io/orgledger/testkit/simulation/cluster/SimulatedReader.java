@@ -1,6 +1,7 @@
 package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.api.Application;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.execution.ApplicationRunner;
@@ -81,6 +82,12 @@ final class SimulatedReader {
           result -> {
             if (result instanceof StoredKeyLoader.Loaded loaded) {
               runQuery(loaded.state(), loaded.round());
+            } else if (result instanceof StoredKeyLoader.Corrupt corrupt && corrupt.isTransient()) {
+              call.complete(
+                  Messages.createError(
+                      Response.Status.STATUS_UNAVAILABLE,
+                      ErrorCodes.UNAVAILABLE,
+                      corrupt.reason()));
             } else if (result instanceof StoredKeyLoader.Corrupt corrupt) {
               reportDamage(corrupt.reason());
             } else {

@@ -78,10 +78,6 @@ public final class SimulatedHistory {
         && String.valueOf(failure.getMessage()).contains("object " + headName + ": ")) {
       return;
     }
-    // Rule 31: until the seal, one copy of a segment does not show whether that is saved.
-    if (hasFaults && String.valueOf(failure.getMessage()).contains(" has lost data ")) {
-      return;
-    }
     Violation.check(
         failure instanceof RejectedException rejection
             ? mayLackRecords && rejection.getCode().equals(ErrorCodes.HISTORY_UNAVAILABLE)

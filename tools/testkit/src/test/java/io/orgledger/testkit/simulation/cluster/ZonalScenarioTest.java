@@ -4,7 +4,11 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.api.ChangeRange;
+import io.orgledger.api.HistoryReader;
+import io.orgledger.api.OrgledgerException;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
@@ -33,6 +37,7 @@ import io.orgledger.testkit.simulation.SimulatedZones;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.model.Action;
+import io.orgledger.testkit.simulation.model.SimulatedHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -292,7 +297,7 @@ class ZonalScenarioTest {
   }
 
   @Test
-  void namesOnlyEmptiedBucketIfReadCannotDecideSingleCopy() {
+  void timesOutAndNamesEmptiedBucketIfReadCannotDecideSingleCopy() {
     startAttachedGroup();
     dropSegments(third);
     scenario.saveWrites(holder, 1);
@@ -301,14 +306,16 @@ class ZonalScenarioTest {
     // The reader then spends most of its time in attempts without an answer.
     buckets.forEach(
         bucket -> bucket.addRule(request -> true, StoreFault.NONE, Duration.ofMillis(200)));
-    cluster.allowDamage();
+    HistoryReader reader = new SimulatedHistory(world, scenario.audit, "past-reader").getReader();
 
-    Call read = cluster.submitStoreRead(KEY);
+    var read = reader.scanChanges(KEY, ChangeRange.RETAINED, change -> true);
     world.waitUntil(read::isDone, Duration.ofSeconds(25));
 
-    assertThat(read.getResponse().getErrorMessage())
-        .contains("s3://zonal-0/ has lost data")
-        .doesNotContain("does not answer");
+    assertThatThrownBy(read::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("reason", OrgledgerException.Reason.TIMEOUT)
+        .hasMessageContaining("s3://zonal-0/ has lost data")
+        .hasMessageNotContaining("does not answer");
   }
 
   @Test
