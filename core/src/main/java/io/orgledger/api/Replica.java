@@ -27,6 +27,13 @@ public interface Replica extends AutoCloseable {
   /** The {@linkplain #getUnreadyReason reason} of a replica that still serves during its drain. */
   String DRAINING_REASON = "it is draining";
 
+  /**
+   * The result of {@link #getUnreadyReason} for a replica that serves, but is much slower than its
+   * peers. A load balancer should send its requests to those.
+   */
+  String WITHDRAWN_REASON =
+      "it is much slower than its peers: it gets too little CPU, or has a hot key";
+
   /** Returns a builder with default settings. */
   static ReplicaBuilder newBuilder() {
     return new ReplicaBuilder();

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +36,7 @@ class HttpConnectionTest {
   private final String write = formatRequest("POST", "/v1/events", events);
   private final CompletableFuture<List<MemberInfo>> members = new CompletableFuture<>();
   private volatile boolean ready = true;
+  private volatile boolean isWithdrawn;
   private LedgerServer server;
   private RawConnection connection;
 
@@ -48,6 +50,10 @@ class HttpConnectionTest {
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
                       case "isReady" -> ready;
+                      case "getUnreadyReason" ->
+                          isWithdrawn
+                              ? Optional.of(Replica.WITHDRAWN_REASON)
+                              : cluster.getReplica(0).getUnreadyReason();
                       case "getMembers" -> members;
                       default -> method.invoke(cluster.getReplica(0), arguments);
                     });
@@ -75,6 +81,16 @@ class HttpConnectionTest {
     members.complete(List.of());
 
     assertThat(connection.readAnswer()).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void savesWritesAndFailsTheProxyHealthCheckWhileWithdrawn() throws IOException {
+    String header = "x-envoy-immediate-health-check-fail";
+    assertThat(connection.sendText(PROBE).readAnswer()).doesNotContain(header);
+
+    isWithdrawn = true;
+
+    assertThat(connection.sendText(write).readAnswer()).contains("saved", header);
   }
 
   @Test

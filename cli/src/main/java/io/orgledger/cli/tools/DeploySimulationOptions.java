@@ -88,7 +88,8 @@ final class DeploySimulationOptions {
   @Option(
       names = "--distribution",
       paramLabel = "KEYS",
-      description = "The keys of the writes: uniform, zipf or one. Default: uniform.")
+      description =
+          "The keys of the writes: uniform, zipf, zipf_sample (with the busiest key of 400 replicas) or one. Default: uniform.")
   Traffic.Keys keys = Traffic.DEFAULT.keys();
 
   @Option(
@@ -142,6 +143,12 @@ final class DeploySimulationOptions {
       description = "Multiply the CPU costs of the reference machines. Default: 1.")
   double cpuScale = 1;
 
+  @Option(
+      names = "--stolen-time",
+      paramLabel = "FRACTION",
+      description = "The share of time in which a host withholds 30 to 60%% of a core. Default: 0.")
+  double stolenTimeFraction;
+
   private final List<Phase> phases = new ArrayList<>();
   private long startNanos;
 
@@ -164,6 +171,10 @@ final class DeploySimulationOptions {
     Flags.checkUsage(spec, restarts >= 0, "--restarts must not be negative, got " + restarts);
     Flags.checkRange(spec, "--engines", 1, LogIds.MAX_ENGINE_COUNT);
     Flags.checkUsage(spec, cpuScale > 0, "--cpu-scale must be positive, got " + cpuScale);
+    Flags.checkUsage(
+        spec,
+        stolenTimeFraction >= 0 && stolenTimeFraction < 1,
+        "--stolen-time must be at least 0 and below 1, got " + stolenTimeFraction);
     Flags.checkUsage(spec, !zonalEnabled || !rootsOnly, "--zonal excludes --roots-only");
     for (FleetSimulation.Fault fault : faults) {
       Flags.checkUsage(
@@ -176,6 +187,9 @@ final class DeploySimulationOptions {
     simulation.setSlowdown(cpuScale);
     simulation.getStore().setLimits(s3LimitsEnabled ? ServiceLimits.S3 : ServiceLimits.NONE);
     simulation.setTraffic(new Traffic(entry, keys));
+    if (stolenTimeFraction > 0) {
+      simulation.startStolenTime(stolenTimeFraction);
+    }
     if (!warmUpPeriod.isZero()) {
       simulation.runSteadyLoad(warmUpPeriod);
     }

@@ -1,26 +1,26 @@
 package io.orgledger.internal.balance;
 
-import io.orgledger.internal.balance.RequestCounter.KeyRate;
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.balance.WeightController.Decision;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.peer.Link;
 import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Overlay;
 import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.KeyAssignment;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LoadReport;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,37 +29,50 @@ import org.slf4j.LoggerFactory;
 public final class Advertiser {
   private static final Logger LOGGER = LoggerFactory.getLogger(Advertiser.class);
 
-  private static final int MAX_PINNED_KEY_COUNT = 4;
+  /** Among fewer members, one hot key makes the others look spare. */
+  private static final double MAX_ASSIGNING_SHARE = 1.0 / 8;
 
-  /** A key with this multiple of a peer's whole rate would take the overload with it. */
-  private static final int PINNED_RATE_FACTOR = 2;
+  /** Before a dominant key leaves. A withdrawal takes effect within the first of them. */
+  private static final int STRAINED_PERIOD_COUNT = 2;
 
-  /** In periods. An overloaded thread may read no request for several of them. */
-  private static final int MAX_DOMINANT_KEY_AGE = 5;
+  /** Without a load balancer's requests, a higher load leaves no margin for stolen time. */
+  private static final int MAX_WITHDRAWN_LOAD_PERCENT = 70;
+
+  /**
+   * In this period and the previous one. Without them, as with Java clients, little would leave.
+   */
+  private static final int MIN_WITHDRAWAL_FORWARD_COUNT = 100;
 
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final MembershipSettings settings;
   private final LocalMember localMember;
   private final MemberTable table;
-  private final Overlay overlay;
-  private final PeerLinks links;
+  private final FleetObserver observer;
   private final Consumer<String> sealLog;
   private final RequestCounter requests = new RequestCounter();
   private final WeightController weights = new WeightController();
   private final HotKeySelector hotKeySelector = new HotKeySelector();
   private final LoadClassifier classifier = new LoadClassifier();
+  private final KeyPins pins = new KeyPins();
+  private final WithdrawalController withdrawals = new WithdrawalController();
+  private final Metrics.Counter forwardCount;
+  private final Metrics.Counter withdrawalCount;
+  private final Metrics.Counter assignmentCount;
   private final Metrics.Counter reductionCount;
   private final Metrics.Counter increaseCount;
   private @Nullable LoadSampler sampler;
   private @Nullable LoadReport load;
-  private List<Long> dominantKeyHashes = List.of();
-  private int dominantKeyAge;
-  private List<Long> pinnedKeyHashes = List.of();
-  private Advertisement intended;
+  private long logId;
+  private int strainedPeriodCount;
+  private long forwardsBeforePeriod;
+  private long forwardsBeforePreviousPeriod;
+  private List<HotKey> hotKeys = List.of();
+  private LoadClass loadClass = LoadClass.NORMAL;
 
   public Advertiser(
       Scheduler scheduler,
+      TickClock clock,
       ObjectStore store,
       MembershipSettings settings,
       LocalMember localMember,
@@ -74,13 +87,16 @@ public final class Advertiser {
     this.settings = settings;
     this.localMember = localMember;
     this.table = table;
-    this.overlay = overlay;
-    this.links = links;
-    intended = Advertisement.of(settings.weight().configured());
+    observer = new FleetObserver(clock, settings, localMember, table, overlay, links);
     reductionCount = metrics.getCounter("weight_reductions_total");
     increaseCount = metrics.getCounter("weight_increases_total");
     metrics.setGauge("weight_percent", () -> Math.round(100 * weights.getFraction()));
-    metrics.setGauge("hot_keys", () -> intended.hotKeys().size());
+    metrics.setGauge("hot_keys", () -> hotKeys.size());
+    metrics.setGauge("pinned_keys", () -> pins.getPinnedKeyHashes().size());
+    forwardCount = metrics.getCounter("forwards_total");
+    withdrawalCount = metrics.getCounter("withdrawals_total");
+    assignmentCount = metrics.getCounter("key_assignments_total");
+    table.addListener((member, source) -> adoptAssignedKeys(member));
     metrics.setGauge("queue_delay_micros", () -> load == null ? 0 : load.getQueueDelayMicros());
   }
 
@@ -90,14 +106,25 @@ public final class Advertiser {
 
   /** Returns null before the first period. */
   public @Nullable LoadReport findLoad() {
-    return load;
+    boolean hasBacklog = isWithdrawn() || (sampler != null && sampler.wasLatestSampleDelayed());
+    return load != null && hasBacklog ? load.toBuilder().setHasBacklog(true).build() : load;
   }
 
-  /** Returns why a load balancer should send no requests here, or null. */
-  public @Nullable String findWithdrawalReason() {
-    return weights.isWithdrawn()
-        ? "it has lowered its weight, being much slower than its peers: it gets too little CPU, or has a hot key"
-        : null;
+  /** Returns whether a load balancer should send no requests here. */
+  public boolean isWithdrawn() {
+    return withdrawals.isWithdrawn() || hasShedMostKeys();
+  }
+
+  public boolean hasShedMostKeys() {
+    return weights.isWithdrawn();
+  }
+
+  /** Must precede the state {@code DRAINING}, so that peers learn of both together. */
+  public void onDrainStarting() {
+    if (pins.hasDominantKey()) {
+      reportAssignments(pins.assignAllKeys(observer.rankSuccessors(LoadClass.NORMAL)));
+      publishIfChanged();
+    }
   }
 
   /** Publishes what has changed, which includes a new log and a rise of the feature level. */
@@ -106,13 +133,27 @@ public final class Advertiser {
       return;
     }
     if (sampler == null) {
-      sampler = new LoadSampler(scheduler, this::finishPeriod);
+      sampler = new LoadSampler(scheduler, this::finishPeriod, this::withdrawIfUseful);
     }
     publishIfChanged();
   }
 
   private void publishIfChanged() {
     Member self = localMember.getMember();
+    if (self.logId() != logId) {
+      logId = self.logId();
+      pins.clear();
+    }
+    double weight = settings.weight().configured();
+    var intended =
+        new Advertisement(
+            0,
+            weight,
+            weight * weights.getFraction(),
+            pins.getPinnedKeyHashes(),
+            hotKeys,
+            withdrawals.isWithdrawn() ? LoadClass.WITHDRAWN : loadClass,
+            pins.getAssignments());
     int revision = self.advertisement().revision();
     if (self.isLive() && !self.advertisement().equals(intended.withRevision(revision))) {
       table.merge(
@@ -121,6 +162,8 @@ public final class Advertiser {
   }
 
   private void finishPeriod(LoadSampler.Period period) {
+    forwardsBeforePreviousPeriod = forwardsBeforePeriod;
+    forwardsBeforePeriod = forwardCount.getValue();
     RequestCounter.Rates rates =
         requests.finishPeriod(period.seconds(), HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
     load =
@@ -129,42 +172,85 @@ public final class Advertiser {
             .setCpuPercent(period.loadPercent())
             .setRequestsPerSecond((int) rates.requestsPerSecond())
             .build();
-    WeightController.Fleet fleet = describeFleet();
-    LoadClass loadClass =
+    WeightController.Fleet fleet = observer.describeFleet();
+    LoadClass previousClass = loadClass;
+    loadClass =
         classifier.finishPeriod(
             period,
             fleet.computeMedian(LoadReport::getCpuPercent),
             fleet.computeMedian(LoadReport::getQueueDelayMicros));
-    if (loadClass == LoadClass.BUSY && intended.loadClass() != LoadClass.BUSY) {
+    if (loadClass == LoadClass.BUSY && previousClass != LoadClass.BUSY) {
       weights.onBecameBusy();
     }
-    if (settings.weight().isAdaptive() && localMember.getMember().state() == Member.State.JOINED) {
-      adaptWeight(period, fleet, rates.busiestKeys());
+    withdrawals.finishPeriod(fleet, observer.computeWithdrawnShare());
+    pins.finishPeriod(
+        isAdapting() && !fleet.peerLoads().isEmpty() ? rates.busiestKeys() : List.of(),
+        fleet.computeMedian(LoadReport::getRequestsPerSecond),
+        period.isDelayed());
+    if (isAdapting()) {
+      assignKeysIfStrained(period, fleet);
+      adaptWeight(period, fleet);
     }
-    List<HotKey> hotKeys =
-        hotKeySelector.selectKeys(rates.busiestKeys(), period, this::isHotElsewhere);
-    double weight = settings.weight().configured();
-    intended =
-        new Advertisement(
-            0, weight, weight * weights.getFraction(), pinnedKeyHashes, hotKeys, loadClass);
+    hotKeys = hotKeySelector.selectKeys(rates.busiestKeys(), period, observer::isHotElsewhere);
     publishIfChanged();
   }
 
-  private void adaptWeight(
-      LoadSampler.Period period, WeightController.Fleet fleet, List<KeyRate> busiestKeys) {
-    updateDominantKeys(busiestKeys, fleet.computeMedian(LoadReport::getRequestsPerSecond));
-    Decision decision = weights.finishPeriod(period, fleet, !dominantKeyHashes.isEmpty());
+  private boolean isAdapting() {
+    return settings.weight().isAdaptive() && localMember.getMember().state() == Member.State.JOINED;
+  }
+
+  private void withdrawIfUseful() {
+    if (isAdapting()
+        && !withdrawals.isWithdrawn()
+        && forwardCount.getValue() - forwardsBeforePreviousPeriod >= MIN_WITHDRAWAL_FORWARD_COUNT
+        && withdrawals.tryWithdraw(
+            observer.describeFleet(),
+            observer.computeWithdrawnShare(),
+            observer.countNeighborsWithBacklog())) {
+      withdrawalCount.increment();
+      weights.onLoadRemoved();
+      LOGGER.info("replica {} has a backlog, and asks for no requests", settings.name());
+    }
+  }
+
+  private void assignKeysIfStrained(LoadSampler.Period period, WeightController.Fleet fleet) {
+    boolean isStrained =
+        period.isDelayed() || (isWithdrawn() && period.loadPercent() > MAX_WITHDRAWN_LOAD_PERCENT);
+    strainedPeriodCount = isStrained && fleet.hasCalmPeers() ? strainedPeriodCount + 1 : 0;
+    if (strainedPeriodCount >= STRAINED_PERIOD_COUNT
+        && pins.hasDominantKey()
+        && fleet.ownShare() <= MAX_ASSIGNING_SHARE) {
+      LoadClass maxClass = period.isDelayed() ? LoadClass.NORMAL : LoadClass.SPARE;
+      reportAssignments(
+          pins.assignMovableKeys(observer.rankSuccessors(maxClass), period.isDelayed()));
+    }
+  }
+
+  private void reportAssignments(List<KeyAssignment> assignments) {
+    for (KeyAssignment assignment : assignments) {
+      assignmentCount.increment();
+      weights.onLoadRemoved();
+      LOGGER.info(
+          "replica {} assigns a dominant key: keyHash={} successor={}",
+          settings.name(),
+          Long.toHexString(assignment.keyHash()),
+          requireNonNull(table.findMember(assignment.logId())).name());
+    }
+  }
+
+  private void adoptAssignedKeys(Member member) {
+    for (KeyAssignment assignment : member.advertisement().assignments()) {
+      if (assignment.logId() == logId && member.isLive() && isAdapting()) {
+        pins.adoptKey(assignment.keyHash());
+      }
+    }
+  }
+
+  private void adaptWeight(LoadSampler.Period period, WeightController.Fleet fleet) {
+    Decision decision = weights.finishPeriod(period, fleet, pins.hasDominantKey());
     double fraction = weights.getFraction();
     if (decision == Decision.KEEP) {
       return;
-    }
-    if (fraction == 1
-        || (decision != Decision.INCREASE
-            && period.isShortOfCpu()
-            && dominantKeyHashes.isEmpty())) {
-      pinnedKeyHashes = List.of();
-    } else if (decision == Decision.REDUCE) {
-      pinDominantKeys();
     }
     (decision != Decision.INCREASE ? reductionCount : increaseCount).increment();
     LOGGER.info(
@@ -173,63 +259,11 @@ public final class Advertiser {
         Math.round(100 * fraction),
         period.meanDelayMicros(),
         fleet.computeMedian(LoadReport::getQueueDelayMicros),
-        pinnedKeyHashes.size());
+        pins.getPinnedKeyHashes().size());
     if (decision == Decision.REDUCE_AND_SEAL) {
       sealLog.accept(
           "it gets %d%% of a core, and its events wait for %d ms"
               .formatted(period.cpuPercent(), period.meanDelayMicros() / 1000));
     }
-  }
-
-  private void updateDominantKeys(List<KeyRate> busiestKeys, int peerRequestsPerSecond) {
-    List<Long> keyHashes =
-        busiestKeys.stream()
-            .filter(key -> key.requestsPerSecond() > PINNED_RATE_FACTOR * peerRequestsPerSecond)
-            .map(KeyRate::keyHash)
-            .toList();
-    if (!keyHashes.isEmpty() || ++dominantKeyAge > MAX_DOMINANT_KEY_AGE) {
-      dominantKeyHashes = keyHashes;
-      dominantKeyAge = 0;
-    }
-  }
-
-  private void pinDominantKeys() {
-    pinnedKeyHashes =
-        Stream.concat(dominantKeyHashes.stream(), pinnedKeyHashes.stream())
-            .distinct()
-            .limit(MAX_PINNED_KEY_COUNT)
-            .toList();
-  }
-
-  private WeightController.Fleet describeFleet() {
-    List<LoadReport> peerLoads = new ArrayList<>();
-    for (Member peer : overlay.getPeers()) {
-      Link link = links.getLink(peer);
-      if (peer.state() == Member.State.JOINED
-          && !peer.advertisement().isReduced()
-          && link.load != null) {
-        peerLoads.add(link.load);
-      }
-    }
-    double totalWeight = settings.weight().configured();
-    double shedWeight = 0;
-    for (Member member : table.getRing().values()) {
-      if (member.state() == Member.State.JOINED
-          && member.logId() != localMember.getMember().logId()) {
-        totalWeight += member.advertisement().configuredWeight();
-        shedWeight += member.advertisement().configuredWeight() - member.advertisement().weight();
-      }
-    }
-    return new WeightController.Fleet(
-        peerLoads,
-        settings.weight().configured() / totalWeight,
-        shedWeight / totalWeight,
-        table.getMembers().size() > table.getRing().size());
-  }
-
-  private boolean isHotElsewhere(long keyHash) {
-    return table.getMembers().stream()
-        .flatMap(member -> member.advertisement().hotKeys().stream())
-        .anyMatch(key -> key.keyHash() == keyHash);
   }
 }

@@ -26,8 +26,12 @@ final class LoadSampler {
   private static final int HIGH_DELAY_MICROS = 8_000;
   private static final int MIN_SATURATED_DELAY_MICROS = 50_000;
 
+  /** Outlasts a pause and the work after it, and lets each ring neighbor answer a ping. */
+  private static final int BACKLOG_SAMPLE_COUNT = 4;
+
   private final Scheduler scheduler;
   private final Consumer<Period> listener;
+  private final Runnable onBacklog;
   private final DoubleSupplier cpuLoad;
   private long dueNanos;
   private boolean isProbeQueued;
@@ -36,6 +40,7 @@ final class LoadSampler {
   private long delaySumNanos;
   private long minDelayNanos = PERIOD_NANOS;
   private int sampleCount;
+  private int consecutiveDelayedCount;
 
   /**
    * The samples of about a second, or one that took longer.
@@ -62,8 +67,9 @@ final class LoadSampler {
     }
   }
 
-  /** Starts the samples. */
-  LoadSampler(Scheduler scheduler, Consumer<Period> listener) {
+  /** Starts the samples. {@code onBacklog} runs at each sample of a standing backlog. */
+  LoadSampler(Scheduler scheduler, Consumer<Period> listener, Runnable onBacklog) {
+    this.onBacklog = onBacklog;
     this.scheduler = scheduler;
     this.listener = listener;
     cpuLoad = scheduler.createProcessLoadSampler();
@@ -71,6 +77,10 @@ final class LoadSampler {
     dueNanos = periodStartNanos;
     scheduleSample(periodStartNanos);
     schedulePeriodEnd();
+  }
+
+  boolean wasLatestSampleDelayed() {
+    return consecutiveDelayedCount > 0;
   }
 
   private void schedulePeriodEnd() {
@@ -92,6 +102,11 @@ final class LoadSampler {
     delaySumNanos += delayNanos;
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
     sampleCount++;
+    boolean isDelayed = NANOSECONDS.toMicros(delayNanos) > HIGH_DELAY_MICROS;
+    consecutiveDelayedCount = isDelayed ? consecutiveDelayedCount + 1 : 0;
+    if (consecutiveDelayedCount >= BACKLOG_SAMPLE_COUNT) {
+      onBacklog.run();
+    }
   }
 
   private void startSample() {

@@ -63,6 +63,7 @@ final class WeightController {
   private boolean isWithdrawn;
   private long periodCount;
   private long reliefEndPeriod;
+  private long removalEndPeriod;
   private int overloadedPeriodCount;
   private int lastingPeriodCount;
   private int starvedPeriodCount;
@@ -87,6 +88,15 @@ final class WeightController {
               .filter(load -> load.getQueueDelayMicros() > 2 * MAX_PEER_DELAY_MICROS)
               .count()
           > peerLoads.size() * MAX_SHED_SHARE;
+    }
+
+    boolean hasDelayedPeers() {
+      return computeMedian(LoadReport::getQueueDelayMicros) > MAX_PEER_DELAY_MICROS;
+    }
+
+    /** Returns whether a delay of this replica is its own, and not the fleet's. */
+    boolean hasCalmPeers() {
+      return !peerLoads.isEmpty() && !hasDelayedPeers();
     }
 
     double computeShedShare(double ownFraction) {
@@ -125,6 +135,11 @@ final class WeightController {
     reliefEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
   }
 
+  /** Postpones a reduction, also for a dominant key, until the remaining load is known. */
+  void onLoadRemoved() {
+    removalEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
+  }
+
   /**
    * A replica that {@code hasDominantKey} serves more than its peers, so it is not starved. If it
    * is saturated, it withdraws with its first reduction.
@@ -141,8 +156,7 @@ final class WeightController {
         periodCount > WARM_UP_PERIOD_COUNT
             && !fleet.peerLoads().isEmpty()
             && !fleet.isRecovering()
-            && (ignoresPeerLoad
-                || (!fleet.hasManyOverloadedPeers() && peerDelayMicros <= MAX_PEER_DELAY_MICROS))
+            && (ignoresPeerLoad || (!fleet.hasManyOverloadedPeers() && !fleet.hasDelayedPeers()))
             && period.isDelayed()
             && delayMicros > MIN_DELAY_RATIO * peerDelayMicros;
     boolean isCalm =
@@ -181,6 +195,7 @@ final class WeightController {
       boolean mayBeTransient = isFirst && lastingPeriodCount < LASTING_PERIOD_COUNT;
       if (((isSettling || mayBeTransient) && !isSaturated)
           || (periodCount < reliefEndPeriod && !hasDominantKey)
+          || periodCount < removalEndPeriod
           || !isWithinShedLimit(newFraction, fleet)
           || !(ignoresPeerLoad || havePeersSpareCpu(newFraction, fleet))) {
         return Decision.KEEP;

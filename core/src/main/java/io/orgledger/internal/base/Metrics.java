@@ -31,6 +31,10 @@ public final class Metrics {
     public void add(long amount) {
       value += amount;
     }
+
+    public long getValue() {
+      return value;
+    }
   }
 
   public Metrics() {

@@ -25,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 record ImportMarkers(Scheduler scheduler, StoreClient store, Replica replica, Supplier<View> view) {
   /** Returns whether this replica is the preferred owner of {@code key}. */
   boolean isTarget(String key) {
-    Member target = replica.isReady() ? view.get().findTarget(Text.computeHash(key)) : null;
+    Member target = isServing() ? view.get().findTarget(Text.computeHash(key)) : null;
     return target != null && target.name().equals(replica.getName());
   }
 
   /** Returns this replica's share of the key hashes, which is empty for some in a large fleet. */
   HashRange findHashRange() {
     List<String> names = view.get().getCandidateReplicas().stream().map(Member::name).toList();
-    int index = replica.isReady() ? names.indexOf(replica.getName()) : -1;
+    int index = isServing() ? names.indexOf(replica.getName()) : -1;
     return index < 0 ? new HashRange(0, 0) : HashRange.ofPartition(index + 1, names.size());
+  }
+
+  private boolean isServing() {
+    return replica.getUnreadyReason().map(Replica.WITHDRAWN_REASON::equals).orElse(true);
   }
 
   /** Gives {@code key} a holder, if it has a head. The status is null if that failed. */

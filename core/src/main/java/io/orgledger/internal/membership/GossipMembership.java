@@ -2,6 +2,7 @@ package io.orgledger.internal.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.api.Replica;
 import io.orgledger.internal.balance.Advertiser;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
@@ -83,6 +84,7 @@ public final class GossipMembership implements MembershipLifecycle {
     advertiser =
         new Advertiser(
             scheduler,
+            clock,
             store,
             settings,
             localMember,
@@ -193,7 +195,7 @@ public final class GossipMembership implements MembershipLifecycle {
   @Override
   public @Nullable String findFault() {
     String fault = lifecycle.findFault();
-    return fault != null ? fault : advertiser.findWithdrawalReason();
+    return fault == null && advertiser.isWithdrawn() ? Replica.WITHDRAWN_REASON : fault;
   }
 
   @Override
@@ -268,6 +270,7 @@ public final class GossipMembership implements MembershipLifecycle {
 
   @Override
   public void startDrain() {
+    advertiser.onDrainStarting();
     lifecycle.startDrain();
   }
 
@@ -283,7 +286,8 @@ public final class GossipMembership implements MembershipLifecycle {
             sink.accept(new Problem(kind, null, "replica " + settings.name() + ": " + cause));
           }
         };
-    addProblem.accept(Problem.Kind.UNHEALTHY, findFault());
+    addProblem.accept(
+        Problem.Kind.UNHEALTHY, advertiser.hasShedMostKeys() ? findFault() : lifecycle.findFault());
     addProblem.accept(Problem.Kind.IMPAIRED, health.findSharedSymptom());
     addProblem.accept(Problem.Kind.SLOW_THREAD, healthSignals.describeSlowThread());
   }

@@ -4,11 +4,13 @@ import static io.orgledger.internal.store.ObjectNames.formatLogId;
 
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.KeyAssignment;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.TargetPeriod;
 import io.orgledger.internal.proto.AdvertisementRecord;
 import io.orgledger.internal.proto.HotKeyRecord;
+import io.orgledger.internal.proto.KeyAssignmentRecord;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
@@ -42,7 +44,16 @@ public final class MemberCodec {
         .setConfiguredWeight(advertisement.configuredWeight())
         .setWeight(advertisement.weight())
         .addAllPinnedKeyHashes(advertisement.pinnedKeyHashes())
-        .setLoadClass(Integer.signum(advertisement.loadClass().compareTo(LoadClass.NORMAL)))
+        .setLoadClass(advertisement.loadClass().compareTo(LoadClass.NORMAL))
+        .addAllAssignments(
+            advertisement.assignments().stream()
+                .map(
+                    key ->
+                        KeyAssignmentRecord.newBuilder()
+                            .setKeyHash(key.keyHash())
+                            .setLogId(key.logId())
+                            .build())
+                .toList())
         .addAllHotKeys(
             advertisement.hotKeys().stream()
                 .map(
@@ -86,11 +97,18 @@ public final class MemberCodec {
             record.getHotKeysList().stream()
                 .map(key -> new HotKey(key.getKeyHash(), key.getRelayCount()))
                 .toList(),
-            decodeLoadClass(record.getLoadClass()));
+            decodeLoadClass(record.getLoadClass()),
+            record.getAssignmentsList().stream()
+                .map(key -> new KeyAssignment(key.getKeyHash(), key.getLogId()))
+                .toList());
   }
 
-  private static LoadClass decodeLoadClass(int sign) {
-    return sign < 0 ? LoadClass.SPARE : sign > 0 ? LoadClass.BUSY : LoadClass.NORMAL;
+  private static LoadClass decodeLoadClass(int offset) {
+    return switch (offset) {
+      case 0 -> LoadClass.NORMAL;
+      case 1 -> LoadClass.BUSY;
+      default -> offset < 0 ? LoadClass.SPARE : LoadClass.WITHDRAWN;
+    };
   }
 
   /** Returns a name that holds the whole identity, so that one LIST replaces a GET per member. */

@@ -1,6 +1,7 @@
 package io.orgledger.internal.placement;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a member asks of placement and routing. Only the member itself changes it, and only from
@@ -9,7 +10,8 @@ import java.util.List;
  * @param revision grows with each change, so views merge by taking the higher one
  * @param configuredWeight the operator's setting
  * @param weight the member's share of the keys is proportional to this
- * @param pinnedKeyHashes keys that stay on the member whatever its weight
+ * @param pinnedKeyHashes keys that stay on the member whatever the scores
+ * @param assignments keys that the member has pinned to others
  */
 public record Advertisement(
     int revision,
@@ -17,12 +19,24 @@ public record Advertisement(
     double weight,
     List<Long> pinnedKeyHashes,
     List<HotKey> hotKeys,
-    LoadClass loadClass) {
+    LoadClass loadClass,
+    List<KeyAssignment> assignments) {
   public static final double DEFAULT_WEIGHT = 1;
   public static final double MIN_WEIGHT = 0.001;
   public static final double MAX_WEIGHT = 1000;
 
   public static final Advertisement DEFAULT = of(DEFAULT_WEIGHT);
+
+  /** Creates an advertisement without assignments. */
+  public Advertisement(
+      int revision,
+      double configuredWeight,
+      double weight,
+      List<Long> pinnedKeyHashes,
+      List<HotKey> hotKeys,
+      LoadClass loadClass) {
+    this(revision, configuredWeight, weight, pinnedKeyHashes, hotKeys, loadClass, List.of());
+  }
 
   /** Returns the first advertisement of a log. */
   public static Advertisement of(double weight) {
@@ -35,21 +49,41 @@ public record Advertisement(
     return weight < configuredWeight;
   }
 
+  /** Returns whether the member sheds keys, or a load balancer's requests. */
+  public boolean isShedding() {
+    return isReduced() || loadClass == LoadClass.WITHDRAWN;
+  }
+
   public Advertisement withRevision(int newRevision) {
     return new Advertisement(
-        newRevision, configuredWeight, weight, pinnedKeyHashes, hotKeys, loadClass);
+        newRevision, configuredWeight, weight, pinnedKeyHashes, hotKeys, loadClass, assignments);
+  }
+
+  Advertisement withPinnedKey(long keyHash) {
+    List<Long> keyHashes =
+        Stream.concat(pinnedKeyHashes.stream(), Stream.of(keyHash)).distinct().toList();
+    return new Advertisement(
+        revision, configuredWeight, weight, keyHashes, hotKeys, loadClass, assignments);
+  }
+
+  public boolean pinsKey(long keyHash) {
+    return !pinnedKeyHashes.isEmpty() && pinnedKeyHashes.contains(keyHash);
   }
 
   /** Returns whether a member scores equally for every key with this and with {@code other}. */
   public boolean hasSamePlacement(Advertisement other) {
-    return weight == other.weight && pinnedKeyHashes.equals(other.pinnedKeyHashes);
+    return weight == other.weight
+        && pinnedKeyHashes.equals(other.pinnedKeyHashes)
+        && assignments.equals(other.assignments);
   }
 
   /** Returns 0 for the default placement, as release 0.2.0 assumes. */
   long hashPlacement() {
     return hasSamePlacement(DEFAULT)
         ? 0
-        : 31L * Double.hashCode(weight) + pinnedKeyHashes.hashCode();
+        : 31L * Double.hashCode(weight)
+            + pinnedKeyHashes.hashCode()
+            + assignments.stream().mapToLong(key -> key.keyHash() + key.logId()).sum();
   }
 
   /** Returns a hash of the placement and the hot keys; 0 for the default advertisement. */
@@ -59,8 +93,6 @@ public record Advertisement(
   }
 
   double getWeight(long keyHash) {
-    return !pinnedKeyHashes.isEmpty() && pinnedKeyHashes.contains(keyHash)
-        ? Double.POSITIVE_INFINITY
-        : weight;
+    return pinsKey(keyHash) ? Double.POSITIVE_INFINITY : weight;
   }
 }

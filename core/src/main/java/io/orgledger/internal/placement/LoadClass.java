@@ -7,5 +7,7 @@ package io.orgledger.internal.placement;
 public enum LoadClass {
   SPARE,
   NORMAL,
-  BUSY
+  BUSY,
+  /** It has had a backlog, and gets no requests from a load balancer, so its load says little. */
+  WITHDRAWN
 }

@@ -53,6 +53,7 @@ public final class View {
         membersByLogId.merge(logId, member.withLogId(logId), Member::merge);
       }
     }
+    applyAssignments();
     members = membersByLogId.values().stream().sorted(MEMBER_ORDER).toList();
     holders = placeOn(View::mayHoldKeys);
     Map<String, Long> newestLogIds = new HashMap<>();
@@ -72,6 +73,24 @@ public final class View {
         .forEach(member -> sealedLogIds.add(member.logId()));
     candidateReplicas = placement.getMembers().stream().filter(Member::isPrimary).toList();
     fingerprint = hashMembers(placement) + 31 * hashMembers(holders) + sealedLogIds.size();
+  }
+
+  /** Pins each assigned key to its successor, until that has pinned the key itself. */
+  private void applyAssignments() {
+    List<KeyAssignment> assignments =
+        membersByLogId.values().stream()
+            .filter(member -> member.isPrimary() && member.state() != Member.State.RETIRED)
+            .flatMap(member -> member.advertisement().assignments().stream())
+            .sorted(Comparator.comparingLong(KeyAssignment::keyHash))
+            .toList();
+    for (KeyAssignment assignment : assignments) {
+      membersByLogId.replaceAll(
+          (logId, member) ->
+              LogIds.haveSameReplica(logId, assignment.logId())
+                  ? member.withAdvertisement(
+                      member.advertisement().withPinnedKey(assignment.keyHash()))
+                  : member);
+    }
   }
 
   private Placement placeOn(Predicate<Member> filter) {

@@ -44,6 +44,13 @@ final class RelayTable {
 
   private static final int MIN_WINDOW_COUNT = 48;
 
+  /**
+   * For the one link that carries all of a key's forwards while the key moves: from its successor
+   * to its holder, and back after the release.
+   */
+  static final BulkLanes.Limits SOLE_LINK_LIMITS =
+      new BulkLanes.Limits(PACING_NANOS_PER_LINK, TOTAL_WINDOW_COUNT);
+
   private final Scheduler scheduler;
   private final LongPredicate isSuspected;
   private final Map<Long, Entry> entriesByKeyHash = new HashMap<>();
@@ -56,6 +63,7 @@ final class RelayTable {
   /** One hot key. */
   static final class Entry {
     private int relayCount;
+    private long pinningLogId;
     private BulkLanes.Limits limits = BulkLanes.Limits.HEAVY_KEY;
     private long relayedUntilNanos;
     private List<Member> relays = List.of();
@@ -94,9 +102,25 @@ final class RelayTable {
       }
     }
     entriesByKeyHash.values().removeIf(entry -> entry.relayCount == 0);
+    entriesByKeyHash.forEach(this::updatePin);
     if (!entriesByKeyHash.isEmpty()) {
       assignRelays();
     }
+  }
+
+  private void updatePin(long keyHash, Entry entry) {
+    Member target = view.findTarget(keyHash);
+    long logId = target != null && target.advertisement().pinsKey(keyHash) ? target.logId() : 0;
+    if (logId != entry.pinningLogId) {
+      entry.pinningLogId = logId;
+      entry.holderDelayNanos = 0;
+    }
+  }
+
+  /** Returns the log to which a hot key is pinned, or 0. */
+  long findPinningLogId(long keyHash) {
+    Entry entry = findHotKey(keyHash);
+    return entry == null ? 0 : entry.pinningLogId;
   }
 
   private void assignRelays() {
@@ -155,7 +179,8 @@ final class RelayTable {
 
   private static boolean mayRelay(Member member) {
     return member.state() == Member.State.JOINED
-        && member.advertisement().loadClass() != LoadClass.BUSY
+        && member.advertisement().loadClass().compareTo(LoadClass.BUSY) < 0
+        && member.advertisement().pinnedKeyHashes().isEmpty()
         && !member.advertisement().isReduced()
         && member.advertisement().hotKeys().isEmpty();
   }

@@ -180,9 +180,30 @@ public final class Router {
     relays.onViewChanged(membership.getView());
     lanes.onViewChanged(membership.getView());
     pending
-        .selectCalls(call -> call.hasTarget() && !membership.getView().isLive(call.targetLogId))
+        .selectCalls(
+            call ->
+                (call.hasTarget() && !membership.getView().isLive(call.targetLogId))
+                    || isQueuedForFormerHolder(call))
         .forEach(this::route);
     retryDelayedCalls();
+  }
+
+  /** The backlog of a pinned key follows the key, and not its former holder's pace. */
+  private boolean isQueuedForFormerHolder(Call call) {
+    if (call.location != Location.QUEUED || call.hop != Hop.ROUTE) {
+      return false;
+    }
+    long logId = relays.findPinningLogId(call.keyHash);
+    return logId != 0 && logId != call.targetLogId;
+  }
+
+  /** Takes back the calls of a hot key that wait for the link to its former holder. */
+  public void onKeyAdded(long keyHash) {
+    if (relays.findHotKey(keyHash) != null) {
+      pending
+          .selectCalls(call -> call.location == Location.QUEUED && call.keyHash == keyHash)
+          .forEach(this::route);
+    }
   }
 
   public void onMessagesLost(long logId) {
@@ -436,12 +457,20 @@ public final class Router {
     call.targetLogId = logId;
     call.routedNanos = scheduler.getEventNanos();
     if (usesLane) {
-      lanes.addCall(call, hotKey == null ? BulkLanes.Limits.HEAVY_KEY : hotKey.getLimits());
+      lanes.addCall(call, selectLimits(call, hotKey));
     } else {
       sendForward(call);
       lanes.joinPacket(logId);
     }
     return true;
+  }
+
+  private static BulkLanes.Limits selectLimits(Call call, RelayTable.@Nullable Entry hotKey) {
+    if (hotKey == null) {
+      return BulkLanes.Limits.HEAVY_KEY;
+    }
+    boolean followsMove = call.hop == Hop.HOLDER || call.hopCount > 1 || call.wasHeld;
+    return followsMove ? RelayTable.SOLE_LINK_LIMITS : hotKey.getLimits();
   }
 
   private void sendForward(Call call) {

@@ -184,7 +184,7 @@ final class StreamHost {
 
   private boolean isBusy() {
     Member self = peers.getView().findMember(logId);
-    return backlog.isBusy() || (self != null && self.advertisement().isReduced());
+    return backlog.isBusy() || (self != null && self.advertisement().isShedding());
   }
 
   private Member.State getMemberState() {

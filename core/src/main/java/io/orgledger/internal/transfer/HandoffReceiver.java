@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.key.KeyTable;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.proto.OwnershipMessage;
@@ -107,7 +108,9 @@ final class HandoffReceiver {
     if (batch.hintsByKey.isEmpty()) {
       return;
     }
-    if (batch.draining) {
+    if (batch.hintsByKey.keySet().stream().anyMatch(this::isPinnedHere)) {
+      transfers.submitWithDeadline(0, () -> grantBatch(batch));
+    } else if (batch.draining) {
       long delayNanos =
           MILLISECONDS.toNanos(
               Math.max(0, Math.min(Integer.MAX_VALUE, proposal.getDeadlineMillis())));
@@ -115,6 +118,10 @@ final class HandoffReceiver {
     } else {
       transfers.submitInBackground(() -> grantBatch(batch));
     }
+  }
+
+  private boolean isPinnedHere(String key) {
+    return placement.isPinnedTo(placement.getLogId(), Text.computeHash(key));
   }
 
   /** Both views must agree, or the key would bounce; a draining holder cannot wait for that. */

@@ -1,6 +1,7 @@
 package io.orgledger.internal.transfer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -55,6 +56,10 @@ final class HandoffSender {
 
   /** The successor queues proposals, so repeating one only covers its loss and differing views. */
   private static final Backoff PROPOSAL_NANOS = new Backoff(SECONDS.toNanos(1), SECONDS.toNanos(8));
+
+  /** The first proposal of an assigned key can overtake the gossip that the successor needs. */
+  private static final Backoff PINNED_PROPOSAL_NANOS =
+      new Backoff(MILLISECONDS.toNanos(10), SECONDS.toNanos(1));
 
   /** The rest of a drain's timeout is for lost messages, and successors that fail. */
   private static final double DRAIN_TIMEOUT_FRACTION = 0.7;
@@ -180,10 +185,19 @@ final class HandoffSender {
     if (targetLogId != 0 && targetLogId != placement.getLogId()) {
       Move move = new Move(held, targetLogId);
       moves.put(held.getKey(), move);
+      if (isPinned(move)) {
+        sendProposal(new ArrayList<>(List.of(move)), 0);
+        return;
+      }
       waitingMovesBySuccessor.computeIfAbsent(targetLogId, id -> new LinkedHashSet<>()).add(move);
       waitingCount++;
       submitTaskIfIdle();
     }
+  }
+
+  /** Until such a key moves, all its requests take a further hop, so it waits for no pace. */
+  private boolean isPinned(Move move) {
+    return placement.isPinnedTo(move.successorLogId, move.held.getListing().getKeyHash());
   }
 
   private void removeMove(Move move) {
@@ -288,7 +302,8 @@ final class HandoffSender {
     Proposal.Builder builder = Proposal.newBuilder();
     if (placement.isDraining()) {
       // The keys that are already proposed get their share of the remaining time.
-      double proposedShare = (double) (moves.size() - waitingCount) / moves.size();
+      double proposedShare =
+          isPinned(batch.get(0)) ? 0 : (double) (moves.size() - waitingCount) / moves.size();
       builder.setDeadlineMillis(
           NANOSECONDS.toMillis((long) (getRemainingDrainNanos() * proposedShare)));
     }
@@ -302,9 +317,11 @@ final class HandoffSender {
     outbox
         .getMessage(batch.get(0).successorLogId, proposal.getSerializedSize())
         .addProposals(proposal);
-    scheduler.schedule(
-        PROPOSAL_NANOS.getDelay(placement.isDraining() ? 0 : retryCount),
-        () -> sendProposal(batch, retryCount + 1));
+    long delayNanos =
+        isPinned(batch.get(0))
+            ? PINNED_PROPOSAL_NANOS.getDelay(retryCount)
+            : PROPOSAL_NANOS.getDelay(placement.isDraining() ? 0 : retryCount);
+    scheduler.schedule(delayNanos, () -> sendProposal(batch, retryCount + 1));
   }
 
   /** {@code grant} is null if the sender accepts no reserved round. */

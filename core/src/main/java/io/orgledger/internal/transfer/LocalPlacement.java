@@ -34,6 +34,12 @@ final class LocalPlacement {
     return findTargetLogId(Text.computeHash(key)) == getLogId();
   }
 
+  /** Returns whether {@code logId} has pinned the key, so that it gets the key's requests now. */
+  boolean isPinnedTo(long logId, long keyHash) {
+    Member member = getView().findMember(logId);
+    return member != null && member.advertisement().pinsKey(keyHash);
+  }
+
   boolean isJoining(long logId) {
     Member member = getView().findMember(logId);
     return member != null && member.state() == Member.State.JOINING;

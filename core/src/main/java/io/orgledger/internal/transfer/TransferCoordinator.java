@@ -58,6 +58,7 @@ public final class TransferCoordinator implements LocalKeys {
   private final TakeoverTable takeovers;
   private final Recoverer recoverer;
   private final AwaitedLogs awaitedLogs;
+  private final Router router;
   private final PeerOutbox outbox;
   private List<Long> completedJoinerLogIds = List.of();
 
@@ -75,6 +76,7 @@ public final class TransferCoordinator implements LocalKeys {
       MemoryBudget budget) {
     this.log = log;
     this.keys = keys;
+    this.router = router;
     this.membership = membership;
     Lifetime lifetime = log.getLifetime();
     scheduler = new ScopedScheduler(replicaScheduler, lifetime);
@@ -287,6 +289,7 @@ public final class TransferCoordinator implements LocalKeys {
   }
 
   private void onKeyAdded(HeldKey held) {
+    router.onKeyAdded(held.getListing().getKeyHash());
     sender.enqueueIfEligible(held);
     emptyKeyReleaser.enqueueIfEligible(held);
     idleKeyReleaser.onKeyAdded(held);

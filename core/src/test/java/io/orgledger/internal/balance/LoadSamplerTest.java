@@ -16,7 +16,8 @@ class LoadSamplerTest {
     var scheduler = new ManualScheduler();
     scheduler.runFor(Duration.ofMillis(startMillis));
     List<Long> endMillis = new ArrayList<>();
-    var unused = new LoadSampler(scheduler, period -> endMillis.add(scheduler.getWallMillis()));
+    var unused =
+        new LoadSampler(scheduler, period -> endMillis.add(scheduler.getWallMillis()), () -> {});
 
     scheduler.runFor(Duration.ofSeconds(4));
 

@@ -3,9 +3,14 @@ package io.orgledger.internal.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.HotKey;
+import io.orgledger.internal.placement.KeyAssignment;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.MemberRecord;
 import io.orgledger.internal.store.CorruptObjectException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +42,23 @@ class MemberCodecTest {
     assertThatThrownBy(() -> MemberCodec.parseObjectName(objectName))
         .isInstanceOf(CorruptObjectException.class)
         .hasMessageContaining(objectName);
+  }
+
+  @ParameterizedTest
+  @EnumSource(LoadClass.class)
+  void encodesAllFieldsOfAdvertisement(LoadClass loadClass) {
+    var advertisement =
+        new Advertisement(
+            3,
+            2,
+            1,
+            List.of(4L),
+            List.of(new HotKey(5, 6)),
+            loadClass,
+            List.of(new KeyAssignment(7, 8)));
+
+    assertThat(MemberCodec.fromRecord(MemberCodec.toRecord(advertisement)))
+        .isEqualTo(advertisement);
   }
 
   @ParameterizedTest

@@ -82,6 +82,28 @@ class WeightedPlacementTest {
   }
 
   @Test
+  void placesAssignedKeysOnTheirSuccessorUntilItDrains() {
+    List<Long> hashes = LongStream.of(KEY_HASHES).limit(20).boxed().toList();
+    List<KeyAssignment> assignments =
+        hashes.stream().map(hash -> new KeyAssignment(hash, 3)).toList();
+    View earlier = createView(1, 1, 1, 1);
+    List<Member> members = new ArrayList<>(earlier.getMembers());
+    var advertisement =
+        new Advertisement(2, 1, 1, List.of(), List.of(), LoadClass.NORMAL, assignments);
+    members.set(0, members.get(0).withAdvertisement(advertisement));
+    View view = new View(members);
+    members.set(2, members.get(2).withState(Member.State.DRAINING));
+    View draining = new View(members);
+
+    assertThat(hashes)
+        .allMatch(hash -> view.findRoute(hash).logId() == 3 && view.findTarget(hash).logId() == 3)
+        .noneMatch(hash -> draining.findTarget(hash).logId() == 3);
+    assertThat(view.selectContenders(earlier, 2).getMembers())
+        .extracting(Member::logId)
+        .contains(3L);
+  }
+
+  @Test
   void selectsMembersWithChangedWeightsAsContenders() {
     View earlier = createView(1, 1, 1, 1);
 

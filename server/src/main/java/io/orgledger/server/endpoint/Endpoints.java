@@ -29,6 +29,8 @@ public final class Endpoints {
       int eventLoopCount,
       CompletionStage<Void> drainEnd) {
     HttpRouter router = new HttpRouter();
+    router.setWithdrawalCheck(
+        () -> Replica.WITHDRAWN_REASON.equals(replica.getUnreadyReason().orElse(null)));
     OwnerCalls owner = new OwnerCalls(replica);
     var events = new EventMetrics(eventLoopCount);
     var fleet = new FleetEndpoints(replica, memory.getBudget(), drainEnd);

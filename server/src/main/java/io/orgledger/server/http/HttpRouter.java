@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,16 @@ public final class HttpRouter {
   private final Map<String, Resource> templatedResources = new TreeMap<>();
   private final LabelCounts<Integer> statusCounts =
       new LabelCounts<>(List.of(200, 429, 500, 503, 504));
+
+  private BooleanSupplier isWithdrawn = () -> false;
+
+  /**
+   * While {@code isWithdrawn}, answers have the header with which Envoy fails an upstream's health
+   * check at once. Other load balancers learn of it from their next request of {@code /readyz}.
+   */
+  public void setWithdrawalCheck(BooleanSupplier isWithdrawn) {
+    this.isWithdrawn = isWithdrawn;
+  }
 
   public Route addRoute(String method, String template, Consumer<Exchange> handler) {
     return addRoute(method, template, method.equals("GET") ? Access.READ : Access.WRITE, handler);
@@ -84,6 +95,9 @@ public final class HttpRouter {
    * templates with different methods, so a literal segment hides no identifier.
    */
   Binding findRoute(Exchange exchange, String method, String path) {
+    if (isWithdrawn.getAsBoolean()) {
+      exchange.putHeader("x-envoy-immediate-health-check-fail", "true");
+    }
     String routeMethod = method.equals("HEAD") ? "GET" : method;
     Resource resource = literalResources.get(path);
     if (resource == null) {

@@ -112,6 +112,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       statusCode = response.status().code();
       isKeepAlive = HttpUtil.isKeepAlive(response);
       isReplayed = response.headers().contains("idempotent-replayed");
+      target.setWithdrawn(response.headers().contains("x-envoy-immediate-health-check-fail"));
       body.clear();
     }
     if (message instanceof HttpContent content) {

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's connections to one replica, and that replica's health. Any response shows that the
- * replica runs, so {@code /readyz} is requested only after a failure, a refusal or a silence.
+ * replica runs, so {@code /readyz} is requested only after a failure, a refusal or a silence, and
+ * after a response with Envoy's header for a failed health check.
  */
 final class HttpTarget {
   private static final long PROBE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long WITHDRAWN_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** Above the server's default wait of 10 s. */
@@ -35,6 +37,7 @@ final class HttpTarget {
   private boolean isListed = true;
   private boolean isHealthy = true;
   private boolean hasRefused;
+  private boolean isWithdrawn;
   private int connectingCount;
   private long silenceStartNanos;
   private long probeNanos;
@@ -50,6 +53,15 @@ final class HttpTarget {
 
   void setListed(boolean isListed) {
     this.isListed = isListed;
+  }
+
+  void setWithdrawn(boolean isWithdrawn) {
+    this.isWithdrawn = isWithdrawn;
+  }
+
+  /** Returns whether the replica serves, but has asked for no requests. */
+  boolean isWithdrawn() {
+    return isWithdrawn;
   }
 
   boolean canSend(int maxConnectionCount) {
@@ -80,8 +92,10 @@ final class HttpTarget {
     boolean isSilent =
         !busyConnections.isEmpty() && nowNanos - silenceStartNanos > PROBE_AFTER_NANOS;
     if (probe == null) {
-      boolean needsProbe = isSilent || (isListed && (hasRefused || !isHealthy));
-      if (needsProbe && nowNanos - probeNanos > PROBE_AFTER_NANOS) {
+      boolean needsProbe = isSilent || (isListed && (hasRefused || !isHealthy || isWithdrawn));
+      long intervalNanos =
+          isWithdrawn && !isSilent ? WITHDRAWN_PROBE_INTERVAL_NANOS : PROBE_AFTER_NANOS;
+      if (needsProbe && nowNanos - probeNanos > intervalNanos) {
         hasRefused = false;
         probeNanos = nowNanos;
         send(List.of());
@@ -112,7 +126,7 @@ final class HttpTarget {
   void handleResponseEnd(HttpConnection connection, boolean isOk, boolean isReusable) {
     if (connection == probe) {
       probe = null;
-      isHealthy = isOk;
+      isHealthy = isOk || isWithdrawn;
     }
     busyConnections.remove(connection);
     if (isReusable) {

@@ -93,10 +93,16 @@ final class HttpTransport implements Transport {
   }
 
   private @Nullable HttpTarget findTarget() {
+    HttpTarget target = findTarget(/* allowsWithdrawn= */ false);
+    return target != null ? target : findTarget(/* allowsWithdrawn= */ true);
+  }
+
+  private @Nullable HttpTarget findTarget(boolean allowsWithdrawn) {
     for (int count = 0; count < targets.size(); count++) {
       nextTargetIndex = (nextTargetIndex + 1) % targets.size();
       HttpTarget target = targets.get(nextTargetIndex);
-      if (target.canSend(Math.max(1, settings.maxConnectionCount() / targets.size()))) {
+      if ((allowsWithdrawn || !target.isWithdrawn())
+          && target.canSend(Math.max(1, settings.maxConnectionCount() / targets.size()))) {
         return target;
       }
     }

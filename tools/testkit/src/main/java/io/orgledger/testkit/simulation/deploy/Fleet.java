@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
+import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +106,20 @@ final class Fleet {
     enableCpuCosts();
   }
 
+  /** Lets the host of each present machine steal from its core for {@code timeFraction}. */
+  void startStolenTime(double timeFraction) {
+    for (String name : getLiveReplicas().stream().map(SimulatedReplica::getName).toList()) {
+      new StolenTime(
+          world,
+          new SplittableRandom(machineRandom.nextLong()),
+          timeFraction,
+          factor ->
+              getLiveReplicas().stream()
+                  .filter(replica -> replica.getName().equals(name))
+                  .forEach(replica -> replica.getProcess().setContention(factor)));
+    }
+  }
+
   /** Returns the machine of all processes with {@code name}. */
   Machine getMachine(String name) {
     return machinesByName.computeIfAbsent(
@@ -167,7 +183,10 @@ final class Fleet {
         moveCauses[keyIndex] = MoveCause.DRAIN;
       } else {
         boolean isLive = newHolder.getEngine().getView().isLive(holderLogIds[keyIndex]);
-        moveCauses[keyIndex] = isLive ? MoveCause.JOIN : MoveCause.FAILURE;
+        Member self = newHolder.getEngine().getView().findMember(newHolder.getLogId());
+        boolean isJoining = self != null && self.state() == Member.State.JOINING;
+        moveCauses[keyIndex] =
+            !isLive ? MoveCause.FAILURE : isJoining ? MoveCause.JOIN : MoveCause.BALANCE;
       }
     }
     holders[keyIndex] = newHolder;

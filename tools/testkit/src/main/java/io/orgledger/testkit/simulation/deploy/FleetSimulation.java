@@ -168,6 +168,13 @@ public final class FleetSimulation {
     return runPhase("deploy", () -> deploy.run(style, restartCount, interval), deploy);
   }
 
+  /**
+   * Starts a process with a cold JVM, on the machine of the earlier processes with {@code name}.
+   */
+  public void startReplica(String name) {
+    fleet.startReplica(name).getProcess().setColdMachine(fleet.getMachine(name));
+  }
+
   public Phase runFault(Fault fault) {
     // Otherwise the takeovers after the fault would make the previous phase's last writes handoff
     // writes.
@@ -292,6 +299,11 @@ public final class FleetSimulation {
   /** Like {@link #setContention}, for the replicas that write a stream now. */
   public void setWriterContention(double factor) {
     fleet.getStreamWriters().forEach(replica -> replica.getProcess().setContention(factor));
+  }
+
+  /** From now on, each host withholds 30 to 60% of a core for {@code timeFraction} of the time. */
+  public void startStolenTime(double timeFraction) {
+    fleet.startStolenTime(timeFraction);
   }
 
   /** Multiplies the CPU costs on all machines by {@code factor}. */

@@ -55,6 +55,7 @@ final class Load {
   private Traffic traffic = Traffic.DEFAULT;
   private @Nullable HttpCallers httpCallers;
   private KeyDistribution.@Nullable Sampler zipfSampler;
+  private @Nullable ZipfSample zipfSample;
 
   Load(SimulatedWorld world, FleetSettings settings, Fleet fleet, RandomGenerator random) {
     this.world = world;
@@ -108,6 +109,8 @@ final class Load {
       int rankCount = settings.replicaCount() * FleetSettings.REFERENCE_KEYS_PER_REPLICA;
       zipfSampler = KeyDistribution.ZIPF.createSampler(rankCount, random.nextLong());
     }
+    zipfSample =
+        traffic.keys() == Traffic.Keys.ZIPF_SAMPLE ? new ZipfSample(settings.replicaCount()) : null;
   }
 
   void setWritesPerReplicaSecond(int writesPerReplicaSecond) {
@@ -172,7 +175,8 @@ final class Load {
     if (stopped) {
       return;
     }
-    double meanGapNanos = 1e9 / writesPerReplicaSecond / settings.replicaCount();
+    double rateFactor = zipfSample == null ? 1 : zipfSample.getRateFactor();
+    double meanGapNanos = 1e9 / writesPerReplicaSecond / settings.replicaCount() / rateFactor;
     while (nextWriteNanos <= world.getNanos()) {
       nextWriteNanos += Math.round(meanGapNanos * random.nextExponential());
       Increment increment = counters.startIncrement(drawKeyIndex(), world.getWallMillis());
@@ -185,6 +189,7 @@ final class Load {
     return switch (traffic.keys()) {
       case UNIFORM -> random.nextInt(settings.getKeyCount());
       case ZIPF -> requireNonNull(zipfSampler).drawKeyIndex(random, 0) % settings.getKeyCount();
+      case ZIPF_SAMPLE -> requireNonNull(zipfSample).drawRank(random) % settings.getKeyCount();
       case ONE -> 0;
     };
   }

@@ -21,6 +21,11 @@ public record Traffic(Entry entry, Keys keys) {
      * Exponent 0.99. The busiest keys get the shares that they have with 5,000 keys per replica.
      */
     ZIPF,
+    /**
+     * A sample of the Zipf keys of 400 replicas, with the busiest one. The sample of 100 replicas
+     * has every fourth rank, and their rates in that fleet.
+     */
+    ZIPF_SAMPLE,
     /** All writes go to one key. */
     ONE
   }

@@ -1,0 +1,128 @@
+package io.orgledger.internal.balance;
+
+import io.orgledger.internal.peer.Link;
+import io.orgledger.internal.peer.LocalMember;
+import io.orgledger.internal.peer.MemberTable;
+import io.orgledger.internal.peer.MembershipSettings;
+import io.orgledger.internal.peer.Overlay;
+import io.orgledger.internal.peer.PeerLinks;
+import io.orgledger.internal.peer.TickClock;
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.LoadClass;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.LoadReport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The load of the other members, from their advertisements and the acks of the overlay peers. */
+final class FleetObserver {
+  private final TickClock clock;
+  private final MembershipSettings settings;
+  private final LocalMember localMember;
+  private final MemberTable table;
+  private final Overlay overlay;
+  private final PeerLinks links;
+
+  FleetObserver(
+      TickClock clock,
+      MembershipSettings settings,
+      LocalMember localMember,
+      MemberTable table,
+      Overlay overlay,
+      PeerLinks links) {
+    this.clock = clock;
+    this.settings = settings;
+    this.localMember = localMember;
+    this.table = table;
+    this.overlay = overlay;
+    this.links = links;
+  }
+
+  /**
+   * Returns the members up to {@code maxClass} that could take a dominant key: the overlay peers,
+   * least loaded first, and then the others, whose loads are unknown, in ring order.
+   */
+  List<Long> rankSuccessors(LoadClass maxClass) {
+    return Stream.concat(
+            overlay.getPeers().stream().sorted(Comparator.comparingInt(this::getCpuPercent)),
+            overlay.listSuccessors(Integer.MAX_VALUE).stream())
+        .filter(
+            peer ->
+                peer.isPrimary()
+                    && isServingFully(peer)
+                    && peer.advertisement().pinnedKeyHashes().isEmpty())
+        .filter(peer -> peer.advertisement().loadClass().compareTo(maxClass) <= 0)
+        .map(Member::logId)
+        .distinct()
+        .filter(logId -> !isOverlayPeerWithBacklog(logId))
+        .limit(KeyPins.MAX_PIN_COUNT)
+        .toList();
+  }
+
+  private int getCpuPercent(Member peer) {
+    LoadReport load = links.getLink(peer).load;
+    return load == null ? Integer.MAX_VALUE : load.getCpuPercent();
+  }
+
+  private boolean isOverlayPeerWithBacklog(long logId) {
+    return overlay.getPeers().stream().anyMatch(peer -> peer.logId() == logId && hasBacklog(peer));
+  }
+
+  private boolean hasBacklog(Member peer) {
+    Link link = links.getLink(peer);
+    return (link.load != null && link.load.getHasBacklog())
+        || link.getSilentTicks(clock.getTick()) > 0;
+  }
+
+  /** Returns whether the load of {@code peer} includes its share of all work. */
+  private static boolean isServingFully(Member peer) {
+    return peer.state() == Member.State.JOINED && !peer.advertisement().isShedding();
+  }
+
+  /** The ring neighbors are pinged often enough to show a backlog that has just begun. */
+  long countNeighborsWithBacklog() {
+    return overlay.getNeighbors().stream().filter(this::hasBacklog).count();
+  }
+
+  double computeWithdrawnShare() {
+    double totalWeight = 0;
+    double withdrawnWeight = 0;
+    for (Member member : table.getRing().values()) {
+      Advertisement advertisement = member.advertisement();
+      totalWeight += advertisement.configuredWeight();
+      withdrawnWeight += advertisement.isShedding() ? advertisement.configuredWeight() : 0;
+    }
+    return withdrawnWeight / totalWeight;
+  }
+
+  WeightController.Fleet describeFleet() {
+    List<LoadReport> peerLoads =
+        overlay.getPeers().stream()
+            .filter(FleetObserver::isServingFully)
+            .map(peer -> links.getLink(peer).load)
+            .filter(Objects::nonNull)
+            .toList();
+    double totalWeight = settings.weight().configured();
+    double shedWeight = 0;
+    for (Member member : table.getRing().values()) {
+      if (member.state() == Member.State.JOINED
+          && member.logId() != localMember.getMember().logId()) {
+        totalWeight += member.advertisement().configuredWeight();
+        shedWeight += member.advertisement().configuredWeight() - member.advertisement().weight();
+      }
+    }
+    return new WeightController.Fleet(
+        peerLoads,
+        settings.weight().configured() / totalWeight,
+        shedWeight / totalWeight,
+        table.getMembers().size() > table.getRing().size());
+  }
+
+  boolean isHotElsewhere(long keyHash) {
+    return table.getMembers().stream()
+        .flatMap(member -> member.advertisement().hotKeys().stream())
+        .anyMatch(key -> key.keyHash() == keyHash);
+  }
+}
