@@ -160,10 +160,8 @@ public final class HeadWriter {
 
     /** Must precede the put, which may land even if it is rejected or abandoned (safety rule 5). */
     public void markPossiblyApplied() {
-      for (Call call : outcomes.keySet()) {
-        call.markPossiblyApplied();
-        call.enterStage(WriteStage.HEAD_PUT, scheduler);
-      }
+      outcomes.keySet().forEach(Call::markPossiblyApplied);
+      outcomes.keySet().forEach(call -> call.enterStage(WriteStage.HEAD_PUT, scheduler));
     }
 
     /** Sends the answers and starts the effects, once the store has accepted the head. */

@@ -91,8 +91,9 @@ final class PeriodReport {
   private ObjectNode addPeriod(String name, List<TimeSpan> seconds) {
     ObjectNode node = periods.addObject().put("name", name);
     node.put("at_s", getOffset(seconds.get(0))).put("duration_s", seconds.size());
-    Histogram latencies = getLatencies(seconds);
-    node.put("p50_ms", getMillis(latencies, 50)).put("p99_ms", getMillis(latencies, 99));
+    Histogram latencies = getLatencies(Series.WRITE, seconds);
+    node.put("p50_ms", getMillis(latencies, 50));
+    putGeneratorP99s(node, seconds);
     List<Sample> samples = seconds.stream().map(timings::getSamples).flatMap(List::stream).toList();
     putRatio(
         node,
@@ -107,7 +108,9 @@ final class PeriodReport {
     putResources(node.putObject("resources"), seconds);
     ArrayNode worstSeconds = node.putArray("worst_seconds");
     seconds.stream()
-        .sorted(comparingLong(second -> -getLatencies(List.of(second)).getValueAtPercentile(99)))
+        .sorted(
+            comparingLong(
+                second -> -getLatencies(Series.WRITE, List.of(second)).getValueAtPercentile(99)))
         .limit(WORST_SECOND_COUNT)
         .forEach(second -> putSecond(worstSeconds.addObject(), second));
     return node;
@@ -128,8 +131,8 @@ final class PeriodReport {
   }
 
   private void putSecond(ObjectNode node, TimeSpan second) {
-    node.put("second", getOffset(second))
-        .put("p99_ms", getMillis(getLatencies(List.of(second)), 99));
+    node.put("second", getOffset(second));
+    putGeneratorP99s(node, List.of(second));
     GeneratorReport.putSlowestGenerator(run.usage(), second.getStartSecond(), node);
     StageSummary slowest = StageSummary.selectSlowest(timings.getSamples(second));
     putStages(node, "slowest", slowest);
@@ -199,10 +202,21 @@ final class PeriodReport {
             busiest -> busiest.getValue().putFields(node.putObject("busiest " + busiest.getKey())));
   }
 
-  private Histogram getLatencies(List<TimeSpan> spans) {
+  /** The differences between these and the replicas' p99 show the time outside the stages. */
+  private void putGeneratorP99s(ObjectNode node, List<TimeSpan> seconds) {
+    node.put("p99_ms", getMillis(getLatencies(Series.WRITE, seconds), 99));
+    for (Series series : List.of(Series.LAST_ATTEMPT, Series.GENERATOR_LAG)) {
+      Histogram latencies = getLatencies(series, seconds);
+      if (latencies.getTotalCount() > 0) {
+        node.put(ReportFields.getFieldName(series) + "_p99_ms", getMillis(latencies, 99));
+      }
+    }
+  }
+
+  private Histogram getLatencies(Series series, List<TimeSpan> spans) {
     var sum = new Histogram(Measurements.SIGNIFICANT_DIGITS);
     for (TimeSpan span : spans) {
-      sum.add(run.measurements().getHistogram(Series.WRITE, span.startNanos(), span.endNanos()));
+      sum.add(run.measurements().getHistogram(series, span.startNanos(), span.endNanos()));
     }
     return sum;
   }

@@ -80,6 +80,10 @@ final class AnswerRecorder {
       return;
     }
     measurements.recordLatency(Series.WRITE, scheduledNanos, latencyNanos);
+    if (operation.sentNanos != 0) {
+      measurements.recordLatency(
+          Series.LAST_ATTEMPT, scheduledNanos, nowNanos - operation.sentNanos);
+    }
     Series keyGroup = settings.keyGroups().apply(operation.keyIndex);
     if (keyGroup != null) {
       measurements.recordLatency(keyGroup, scheduledNanos, latencyNanos);

@@ -97,6 +97,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void writeRequest(Channel connected) {
     isSent = true;
+    if (operations.size() == 1) {
+      operations.get(0).sentNanos = EpochClock.getNanos();
+    }
     connected.writeAndFlush(
         codec.encodeRequest(connected.alloc(), host, operations), connected.voidPromise());
   }

@@ -11,6 +11,10 @@ public final class Operation {
 
   long scheduledNanos;
   long attemptNanos;
+
+  /** When an HTTP request with only this operation was last written to a socket, or 0. */
+  long sentNanos;
+
   int attemptCount;
 
   /** For a read, the key's highest version in any answer before the attempt was sent. */

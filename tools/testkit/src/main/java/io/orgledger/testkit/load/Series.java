@@ -6,6 +6,8 @@ public enum Series {
   WRITE,
   /** Acknowledged writes, by the time of the answer. */
   ACKNOWLEDGED,
+  /** Single HTTP writes, from when their last attempt was written to an open connection. */
+  LAST_ATTEMPT,
   /** Writes that ended without an acknowledgement. */
   FAILED_WRITE,
   READ,
