@@ -59,6 +59,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Restarts of a stuck key's successor postponed the trim of its log](fixed/commit/successor-restarts-postpone-trim.md)
 - [A versioned bucket kept erased content](fixed/commit/versioned-bucket-erasure.md)
 - [An undecided read of zonal buckets was reported as corruption](fixed/commit/undecided-read-names-wrong-buckets.md)
+- [A waiting read delayed the answers of saved writes](fixed/commit/read-delays-saved-answers.md)
 
 ## Fixed: http
 

@@ -1,5 +1,7 @@
 package io.orgledger.internal.log;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -14,7 +16,6 @@ import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.state.KeyState;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,8 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
   private final long keyHash;
   private final long round;
   // Null while empty, which saves every commit a cache miss for each key.
-  private @Nullable ArrayDeque<Waiter> waiters;
+  private @Nullable PriorityQueue<Waiter> waiters;
+  private long nextWaiterSequence;
   private @Nullable KeyState state;
 
   /** While the state is unloaded, the encoded {@link Delta} of the writes that the head lacks. */
@@ -84,7 +86,11 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
       int offset,
       int length) {}
 
-  private record Waiter(long version, Runnable callback) {}
+  /** A read can wait for a later version than the writes that a run defers behind it. */
+  private record Waiter(long version, long sequence, Runnable callback) {
+    static final Comparator<Waiter> ORDER =
+        Comparator.comparingLong(Waiter::version).thenComparingLong(Waiter::sequence);
+  }
 
   LogKeyEntry(String key, long round, KeyState state) {
     this.key = key;
@@ -204,9 +210,9 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
       return;
     }
     if (waiters == null) {
-      waiters = new ArrayDeque<>(2);
+      waiters = new PriorityQueue<>(2, Waiter.ORDER);
     }
-    waiters.add(new Waiter(version, callback));
+    waiters.add(new Waiter(version, nextWaiterSequence++, callback));
   }
 
   /** Lets later runs omit the writes up to {@code version}, which the head is known to hold. */

@@ -121,7 +121,7 @@ public final class StateFixture implements Scheduler {
     }
   }
 
-  KeyState open(Snapshot snapshot) {
+  public KeyState open(Snapshot snapshot) {
     return open(store, snapshot);
   }
 
