@@ -1,7 +1,5 @@
 package io.orgledger.internal.log;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import static io.orgledger.internal.base.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,7 +15,9 @@ import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
