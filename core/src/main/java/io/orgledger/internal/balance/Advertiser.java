@@ -122,7 +122,7 @@ public final class Advertiser {
   /** Must precede the state {@code DRAINING}, so that peers learn of both together. */
   public void onDrainStarting() {
     if (pins.hasDominantKey()) {
-      reportAssignments(pins.assignAllKeys(observer.rankSuccessors(LoadClass.NORMAL)));
+      reportAssignments(pins.assignAllKeys(observer.rankSuccessors(LoadClass.BUSY)));
       publishIfChanged();
     }
   }
