@@ -17,6 +17,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,8 @@ record ImportMarkers(Scheduler scheduler, StoreClient store, Replica replica, Su
   }
 
   private boolean isServing() {
-    return replica.getUnreadyReason().map(Replica.WITHDRAWN_REASON::equals).orElse(true);
+    return replica.isReady()
+        || replica.getUnreadyReason().equals(Optional.of(Replica.WITHDRAWN_REASON));
   }
 
   /** Gives {@code key} a holder, if it has a head. The status is null if that failed. */
