@@ -11,6 +11,7 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.history.EventFilter;
 import io.orgledger.ledger.history.EventListing;
 import io.orgledger.ledger.history.RecordedEvent;
@@ -32,10 +33,26 @@ class IncludedUsageTest {
   private static final String ORG = "acme";
   private static final Command<UsageEvent, Empty> RECORD_USAGE =
       Command.of("app.record", 1, Usage.RECORD.getInputCodec(), Codec.EMPTY, Usage.RECORD::execute);
+  private static final Command<UsageEvent, Empty> RECORD_AND_BILL_USAGE =
+      Command.of(
+          "app.bill",
+          1,
+          Usage.RECORD.getInputCodec(),
+          Codec.EMPTY,
+          (transaction, event) -> {
+            Usage.RECORD.execute(transaction, event);
+            Invoices.CREATE.execute(
+                transaction, createInvoiceRequest("invoice", event.timestamp().plus(1, DAYS)));
+            return Empty.INSTANCE;
+          });
 
   private final InMemoryCluster cluster =
       InMemoryCluster.start(
-          Application.newBuilder().addAll(Ledger.newApplication()).addCommand(RECORD_USAGE).build(),
+          Application.newBuilder()
+              .addAll(Ledger.newApplication())
+              .addCommand(RECORD_USAGE)
+              .addCommand(RECORD_AND_BILL_USAGE)
+              .build(),
           1);
 
   @AfterEach
@@ -56,22 +73,39 @@ class IncludedUsageTest {
       if (index % 70 == 0) {
         runCommand(
             Invoices.CREATE,
-            InvoiceRequest.newBuilder()
-                .setId("invoice-" + index)
-                .setCurrency("USD")
-                .setUsageBeforeMillis(start.plus(50L * index, MINUTES).toEpochMilli())
-                .addUnitPrices(UnitPrice.newBuilder().setMeter("api").setPrice("1"))
-                .build());
+            createInvoiceRequest("invoice-" + index, start.plus(50L * index, MINUTES)));
       }
     }
 
+    assertThat(listEvents()).isEqualTo(events);
+  }
+
+  @Test
+  @ExpectedFailure(message = "does not show when its usage")
+  void listsUsageThatItsOwnCommandHasBilled() {
+    var event = UsageEvent.of("api", 1, Instant.now().truncatedTo(DAYS).minus(9, DAYS));
+
+    runCommand(RECORD_AND_BILL_USAGE, event);
+
+    assertThat(listEvents()).containsExactly(event);
+  }
+
+  private static InvoiceRequest createInvoiceRequest(String id, Instant usageBefore) {
+    return InvoiceRequest.newBuilder()
+        .setId(id)
+        .setCurrency("USD")
+        .setUsageBeforeMillis(usageBefore.toEpochMilli())
+        .addUnitPrices(UnitPrice.newBuilder().setMeter("api").setPrice("1"))
+        .build();
+  }
+
+  private List<UsageEvent> listEvents() {
     var filter = new EventFilter(null, null, null);
     EventListing.Page page =
         EventListing.readPage(cluster.getHistoryReader(), ORG, filter, null, null, 1000)
             .join()
             .requireValue();
-
-    assertThat(page.events()).extracting(RecordedEvent::event).isEqualTo(events);
+    return page.events().stream().map(RecordedEvent::event).toList();
   }
 
   private <I, R> void runCommand(Command<I, R> command, I input) {

@@ -1,0 +1,98 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.model.Action;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The erasure of a healthy key of replica c, after replica a has crashed with another key. */
+class BlockedErasureScenarioTest {
+  private static final String PENDING_ERASURE = "pending erasure of the healthy key";
+  private static final String HEALTHY_KEY =
+      Scenario.findKeys("c", "b", "a").findFirst().orElseThrow();
+
+  private final Scenario scenario =
+      new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
+  private final SimulatedReplica crashing = scenario.startReplica("a");
+  private final SimulatedReplica successor = scenario.startReplica("b");
+  private final SimulatedReplica survivor = scenario.startReplica("c");
+
+  BlockedErasureScenarioTest() {
+    scenario.saveWrite(survivor, scenario.createWrite(HEALTHY_KEY));
+    scenario.saveWrites(crashing, 5);
+  }
+
+  @Test
+  void completesAfterCrash() {
+    crashing.getProcess().crash();
+
+    assertErasureCompletes();
+  }
+
+  @Test
+  @ExpectedFailure(message = PENDING_ERASURE)
+  void completesWhileRootOfCrashedReplicaIsDamaged() {
+    crashing.getProcess().crash();
+    damageObject(ObjectNames.getRootName(crashing.getLogId()));
+
+    assertErasureCompletes();
+  }
+
+  @Test
+  @ExpectedFailure(message = PENDING_ERASURE)
+  void completesWhileHeadPutsOfAnotherKeyFail() {
+    scenario.store.addRule(
+        request -> Scenario.matchCommits(successor).test(request) && successor.holdsKey(KEY),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    crashing.getProcess().crash();
+    scenario.saveWrites(survivor, 1);
+    assertThat(scenario.getHead().getNewWriteCount()).as("writes that only the head has").isOne();
+    successor.getProcess().crash();
+    scenario.store.heal();
+    scenario.store.addRule(request -> request.isPut(HEAD_NAME), StoreFault.FAIL, Duration.ZERO);
+
+    assertErasureCompletes();
+  }
+
+  @Test
+  @ExpectedFailure(message = PENDING_ERASURE)
+  void completesWhileManifestOfItsPartitionIsDamaged() {
+    String name = HistoryNames.getManifestName(HistoryNames.getPartition(HEALTHY_KEY));
+    scenario.world.waitUntil(
+        () -> scenario.store.getObjects().containsKey(name), Duration.ofMinutes(2));
+    crashing.getProcess().crash();
+    damageObject(name);
+
+    assertErasureCompletes();
+  }
+
+  private void damageObject(String name) {
+    scenario.cluster.allowDamage();
+    scenario.store.getObjects().put(name, new Found(ByteString.copyFromUtf8("x"), "damaged"));
+  }
+
+  private void assertErasureCompletes() {
+    scenario.world.runFor(Duration.ofSeconds(5));
+    scenario.saveWrite(
+        survivor,
+        scenario.cluster.createWrite(
+            HEALTHY_KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    assertThat(scenario.cluster.getErasures().findPendingErasure(List.of(HEALTHY_KEY)))
+        .as(PENDING_ERASURE)
+        .isNull();
+  }
+}
