@@ -1,5 +1,6 @@
 package io.orgledger.internal.base;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -67,6 +68,22 @@ public interface Scheduler {
    */
   default <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
     execute(() -> callback.accept(computation.get()));
+  }
+
+  /**
+   * Like {@link #computeAsync}, for a computation of bounded steps, of which the last returns true.
+   * Other work of its thread runs between them, but they do not wait for the protocol thread.
+   */
+  default void computeInSteps(BooleanSupplier step, Runnable onComplete) {
+    computeAsync(
+        step::getAsBoolean,
+        isComplete -> {
+          if (isComplete) {
+            onComplete.run();
+          } else {
+            computeInSteps(step, onComplete);
+          }
+        });
   }
 
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */

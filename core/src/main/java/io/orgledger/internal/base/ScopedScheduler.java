@@ -1,5 +1,6 @@
 package io.orgledger.internal.base;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -79,5 +80,10 @@ public final class ScopedScheduler implements Scheduler {
   public <T> void computeAsync(Supplier<T> computation, Consumer<T> callback) {
     delegate.computeAsync(
         computation, result -> lifetime.bindTask(() -> callback.accept(result)).run());
+  }
+
+  @Override
+  public void computeInSteps(BooleanSupplier step, Runnable onComplete) {
+    delegate.computeInSteps(step, lifetime.bindTask(onComplete));
   }
 }

@@ -40,20 +40,10 @@ final class IntervalBuilder {
       int blockBytes,
       Interval header,
       BiConsumer<Interval, ByteString> callback) {
-    new IntervalBuilder(inputs, blockBytes).runSteps(scheduler, header, callback);
-  }
-
-  private void runSteps(
-      Scheduler scheduler, Interval header, BiConsumer<Interval, ByteString> callback) {
-    scheduler.computeAsync(
-        this::runStep,
-        isComplete -> {
-          if (isComplete) {
-            callback.accept(describeObject(header), ByteString.copyFrom(blocks));
-          } else {
-            runSteps(scheduler, header, callback);
-          }
-        });
+    var builder = new IntervalBuilder(inputs, blockBytes);
+    scheduler.computeInSteps(
+        builder::runStep,
+        () -> callback.accept(builder.describeObject(header), ByteString.copyFrom(builder.blocks)));
   }
 
   private Interval describeObject(Interval header) {

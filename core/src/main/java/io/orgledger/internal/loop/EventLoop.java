@@ -1,5 +1,6 @@
 package io.orgledger.internal.loop;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -187,18 +188,45 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       return;
     }
     storeContext.runOnContext(
-        unused -> {
-          try {
-            T result = computation.get();
-            execute(() -> callback.accept(result));
-          } catch (RuntimeException | Error error) {
-            // Stops the loop, like the failure of any event.
-            execute(
+        unused ->
+            runComputation(
                 () -> {
-                  throw error;
-                });
+                  T result = computation.get();
+                  execute(() -> callback.accept(result));
+                }));
+  }
+
+  @Override
+  public void computeInSteps(BooleanSupplier step, Runnable onComplete) {
+    if (storeContext.nettyEventLoop().inEventLoop()) {
+      Scheduler.super.computeInSteps(step, onComplete);
+    } else {
+      storeContext.runOnContext(unused -> runStep(step, onComplete));
+    }
+  }
+
+  private void runStep(BooleanSupplier step, Runnable onComplete) {
+    runComputation(
+        () -> {
+          if (step.getAsBoolean()) {
+            execute(onComplete);
+          } else if (!stopped) {
+            // A timer runs only after the next poll for the store's I/O.
+            storeContext.nettyEventLoop().schedule(() -> runStep(step, onComplete), 0, NANOSECONDS);
           }
         });
+  }
+
+  private void runComputation(Runnable computation) {
+    try {
+      computation.run();
+    } catch (RuntimeException | Error error) {
+      // Stops the loop, like the failure of any event.
+      execute(
+          () -> {
+            throw error;
+          });
+    }
   }
 
   /** Runs {@code task} ahead of the queued tasks. Any thread; the caller bounds the number. */

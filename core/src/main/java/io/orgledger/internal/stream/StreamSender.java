@@ -59,9 +59,6 @@ public final class StreamSender {
   /** Below the timeout of a {@link WriterSearch} for the reply. */
   private static final long SHRINK_TIMEOUT_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Bounds what the writer retains, and a seal adds to the root. A root is due at a quarter. */
-  private static final int MAX_RETAINED_BYTES = 2 << 20;
-
   /**
    * A batch leaves this share of the put interval before its tick. The writer starts the put
    * earlier if every holder's batch has arrived.
@@ -114,6 +111,7 @@ public final class StreamSender {
   private final StoreClient store;
   private final StreamPeers peers;
   private final StreamSettings settings;
+  private final RetentionLimit retention;
   private final AttachmentPlanner planner;
   private final FallbackBackoff backoff;
   private final Metrics.Counter fallbackCount;
@@ -184,12 +182,14 @@ public final class StreamSender {
       StoreScheduler stores,
       StreamPeers peers,
       StreamSettings settings,
+      RetentionLimit retention,
       Metrics metrics,
       Listener listener) {
     this.logId = logId;
     this.listener = listener;
     this.peers = peers;
     this.settings = settings;
+    this.retention = retention;
     putIntervalNanos = settings.putIntervalNanos();
     scheduler = new ScopedScheduler(processScheduler, lifetime);
     store = stores.createClient(StoreScheduler.Priority.COMMIT, lifetime);
@@ -239,7 +239,7 @@ public final class StreamSender {
       return lastSavedBatch < lastBatch;
     }
     return lastSavedBatch < lastOverdueBatch
-        || retainedBytes > MAX_RETAINED_BYTES / 4
+        || retention.isRootDue(retainedBytes, savedRoot.getSerializedSize())
         || needsKeepAlive();
   }
 
@@ -361,7 +361,7 @@ public final class StreamSender {
     if (!isSending() || sendCursor == lastBatch) {
       return;
     }
-    if (retainedBytes > MAX_RETAINED_BYTES) {
+    if (retention.isExceeded(retainedBytes)) {
       detach();
       return;
     }

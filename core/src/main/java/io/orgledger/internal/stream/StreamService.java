@@ -1,5 +1,6 @@
 package io.orgledger.internal.stream;
 
+import io.orgledger.internal.base.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Metrics;
@@ -33,6 +34,7 @@ public final class StreamService {
   private final StoreScheduler stores;
   private final StreamPeers peers;
   private final StreamSettings settings;
+  private final RetentionLimit retention;
   private final StreamHostInbox hosts;
   private final Metrics metrics;
   private final List<PendingClose> pendingCloses = new ArrayList<>();
@@ -52,11 +54,13 @@ public final class StreamService {
       StreamPeers peers,
       StreamSettings settings,
       StreamHostInbox hosts,
+      MemoryBudget memory,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.stores = stores;
     this.peers = peers;
     this.settings = settings;
+    retention = new RetentionLimit(memory.getLimitBytes());
     this.hosts = hosts;
     this.metrics = metrics;
   }
@@ -70,7 +74,7 @@ public final class StreamService {
       long logId, Consumer<Runnable> confirmLogOpen, StreamSender.Listener listener) {
     latestLogId = logId;
     hosts.onLogOpened(logId, confirmLogOpen);
-    sender = new StreamSender(logId, scheduler, stores, peers, settings, metrics, listener);
+    sender = new StreamSender(logId, scheduler, stores, peers, settings, retention, metrics, listener);
     return sender;
   }
 

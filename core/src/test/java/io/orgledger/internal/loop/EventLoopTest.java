@@ -1,5 +1,6 @@
 package io.orgledger.internal.loop;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,25 @@ class EventLoopTest {
       threaded.execute(() -> threaded.computeAsync(() -> Integer.parseInt("x"), result -> {}));
       assertThat(fatalError.get()).isInstanceOf(NumberFormatException.class);
       assertThat(threaded.isStopped()).isTrue();
+    }
+  }
+
+  @Test
+  void computesAllStepsWhileTheProtocolThreadIsBusy() throws Exception {
+    try (var threaded = new EventLoop(error -> {}, /* separateIoThreads= */ true)) {
+      var stepCount = new AtomicInteger();
+      var lastStep = new CompletableFuture<Void>();
+      var completesOnProtocolThread = new CompletableFuture<Boolean>();
+      threaded.execute(
+          () -> {
+            threaded.computeInSteps(
+                () -> stepCount.incrementAndGet() == 3 && lastStep.complete(null),
+                () -> completesOnProtocolThread.complete(threaded.isProtocolThread()));
+            lastStep.join();
+          });
+
+      assertThat(completesOnProtocolThread.get()).isTrue();
+      assertThat(stepCount).hasValue(3);
     }
   }
 

@@ -114,6 +114,31 @@ class StreamScenarioTest {
     scenario.saveWrites(group.successor(), 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsFewRootsForBusyLogAndSealsItsRetainedBatches(boolean writerCrashes) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    long rootCount = group.holder().getMetric("log_commits_total");
+    List<Call> calls = new ArrayList<>();
+
+    // 12 MB in 3 s.
+    while (calls.size() < 6000) {
+      ClientWrite write = cluster.createWrite(KEY, Action.Kind.PUT, calls.size() % 100, 2000, /* timestamped= */ true);
+      calls.add(cluster.submitWrite(group.holder(), write, Duration.ofSeconds(10)));
+      world.runFor(Duration.ofNanos(500_000));
+    }
+    scenario.waitUntil(() -> calls.stream().allMatch(Call::isAcknowledged));
+
+    assertThat(group.holder().getMetric("log_commits_total") - rootCount).isLessThan(7);
+    assertThat(getRoot(group.holder()).hasAttachment()).isTrue();
+    group.holder().getProcess().crash();
+    if (writerCrashes) {
+      group.writer().getProcess().crash();
+    }
+    scenario.saveWrites(group.successor(), 1);
+    assertStoreReadIsCurrent();
+  }
+
   @Test
   void commitsRootForLateBatchAfterStreamSavesOnlyEarlierOne() {
     Group group = startAttachedGroup(StreamSettings.forZone(ZONE));
