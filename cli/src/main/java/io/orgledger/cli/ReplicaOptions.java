@@ -15,7 +15,9 @@ final class ReplicaOptions {
   private static final int MAX_DEFAULT_ENGINE_COUNT = 8;
 
   private static final int CORES_PER_ENGINE = 2;
-  private static final double HEAP_BYTES_PER_ENGINE = 1 << 30;
+
+  /** A replica sees cores that it shares, on which further engines only add puts and wake-ups. */
+  private static final double HEAP_BYTES_PER_ENGINE = 2L << 30;
 
   @Option(
       names = "--name",
@@ -60,7 +62,7 @@ final class ReplicaOptions {
       names = "--engines",
       paramLabel = "N",
       description =
-          "Threads that serve keys, from 1 to 16, each with a log and a share of the heap. Default: one for every two cores and 1 GB of heap, up to 8.")
+          "Threads that serve keys, from 1 to 16, each with a log and a share of the heap. Default: one for every two cores and 2 GB of heap, up to 8.")
   int engineCount =
       computeEngineCount(
           Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());

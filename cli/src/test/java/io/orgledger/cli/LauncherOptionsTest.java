@@ -25,7 +25,7 @@ final class LauncherOptionsTest {
     "-XX:ActiveProcessorCount=2, G1NewSizePercent, 25",
     "-XX:ActiveProcessorCount=2, MaxInlineLevel, 9",
     "-XX:ActiveProcessorCount=2 -XX:MaxInlineLevel=12, MaxInlineLevel, 12",
-    "-XX:ActiveProcessorCount=4, MaxInlineLevel, 15"
+    "-XX:ActiveProcessorCount=4, MaxInlineLevel, 9"
   })
   void selectsReplicaOptionsByCoreCount(String javaOptions, String option, String expectedValue)
       throws IOException {

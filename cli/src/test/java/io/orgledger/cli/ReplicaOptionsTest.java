@@ -13,10 +13,12 @@ final class ReplicaOptionsTest {
     "1, 8192, 1",
     "3, 8192, 1",
     "4, 8192, 2",
-    "6, 4096, 3",
+    "6, 6144, 3",
+    "8, 4096, 2",
     "32, 512, 1",
     "32, 1024, 1",
-    "32, 1980, 2",
+    "32, 1980, 1",
+    "32, 3960, 2",
     "64, 32768, 8"
   })
   void derivesEngineCountFromCoresAndHeap(int coreCount, long heapMegabytes, int expectedCount) {

@@ -161,7 +161,8 @@ public final class LogEngine {
         isPrimary
             ? new StreamHostService(scheduler, stores, peers, streamSettings, memory, metrics)
             : StreamHostInbox.NONE;
-    streams = new StreamService(scheduler, stores, peers, streamSettings, streamHosts, memory, metrics);
+    streams =
+        new StreamService(scheduler, stores, peers, streamSettings, streamHosts, memory, metrics);
     BooleanSupplier isRunning = () -> !stopped;
     router = new Router(scheduler, membership, store::getFeatureLevel, memory, metrics);
     stateStore =

@@ -1,8 +1,8 @@
 package io.orgledger.internal.stream;
 
-import io.orgledger.internal.base.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.AttachmentId;
@@ -74,7 +74,8 @@ public final class StreamService {
       long logId, Consumer<Runnable> confirmLogOpen, StreamSender.Listener listener) {
     latestLogId = logId;
     hosts.onLogOpened(logId, confirmLogOpen);
-    sender = new StreamSender(logId, scheduler, stores, peers, settings, retention, metrics, listener);
+    sender =
+        new StreamSender(logId, scheduler, stores, peers, settings, retention, metrics, listener);
     return sender;
   }
 

@@ -123,7 +123,9 @@ class StreamScenarioTest {
 
     // 12 MB in 3 s.
     while (calls.size() < 6000) {
-      ClientWrite write = cluster.createWrite(KEY, Action.Kind.PUT, calls.size() % 100, 2000, /* timestamped= */ true);
+      ClientWrite write =
+          cluster.createWrite(
+              KEY, Action.Kind.PUT, calls.size() % 100, 2000, /* timestamped= */ true);
       calls.add(cluster.submitWrite(group.holder(), write, Duration.ofSeconds(10)));
       world.runFor(Duration.ofNanos(500_000));
     }
