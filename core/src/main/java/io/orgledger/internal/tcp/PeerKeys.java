@@ -95,7 +95,7 @@ public final class PeerKeys {
     this.tlsProvider = tlsProvider;
     identity = new PeerIdentity(cluster.getPeerKeyEpoch(), tlsProvider, isTlsRequired());
     client = new StoreClient(store, loop, () -> !closed);
-    listing = new PeerKeyListing(client, this::runOnNetworkThread, this::addListedKey);
+    listing = new PeerKeyListing(client, this::runOnNetworkThread, this::addKey);
   }
 
   /** Creates this process's key and publishes it. Blocks, so not on the event loop. */
@@ -150,14 +150,24 @@ public final class PeerKeys {
     if (waitingLookups.size() >= MAX_WAITING_LOOKUP_COUNT) {
       return Future.succeededFuture();
     }
-    if (lookups.size() >= PeerIdentity.MAX_CACHED_KEY_COUNT) {
-      lookups.clear();
-    }
+    clearCacheIfFull();
     Promise<@Nullable ByteString> lookup = Promise.promise();
     lookups.put(name, lookup);
     waitingLookups.add(new WaitingLookup(name, lookup));
     startLookup();
     return lookup.future();
+  }
+
+  /** Accepts a key of the current epoch for which a peer {@linkplain KeyAnnouncements vouches}. */
+  void addAnnouncedKey(ByteString certificateHash) {
+    clearCacheIfFull();
+    addKey(ObjectNames.getPeerKeyName(identity.epoch, certificateHash), certificateHash);
+  }
+
+  private void clearCacheIfFull() {
+    if (lookups.size() >= PeerIdentity.MAX_CACHED_KEY_COUNT) {
+      lookups.clear();
+    }
   }
 
   /** Returns whether {@code socket} may do without TLS. If so, it is closed once it may not. */
@@ -236,7 +246,7 @@ public final class PeerKeys {
     lookup.complete(certificate.isEmpty() ? certificate : PeerTls.hashCertificate(certificate));
   }
 
-  private void addListedKey(String name, ByteString certificateHash) {
+  private void addKey(String name, ByteString certificateHash) {
     lookups.computeIfAbsent(name, unused -> Promise.promise()).tryComplete(certificateHash);
   }
 

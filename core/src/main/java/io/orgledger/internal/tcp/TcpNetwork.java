@@ -66,6 +66,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   private final EventLoop loop;
   private final PeerKeys peerKeys;
+  private final KeyAnnouncements announcements;
   private final Transport transport;
   private final NetServer server;
   private final @Nullable SslContext tlsContext;
@@ -102,6 +103,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
       MemoryBudget memory) {
     this.loop = loop;
     this.peerKeys = peerKeys;
+    announcements = new KeyAnnouncements(peerKeys);
     SocketAddress parsed = Transport.parseAddress("listen address", address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.host(), parsed.port());
     if (resolved.isUnresolved()) {
@@ -178,7 +180,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public void send(String address, PeerMessage message) {
+  public void send(String address, PeerMessage original) {
+    PeerMessage message = announcements.addAnnouncements(original);
     Connection<PeerMessage> connection = selectConnection(address, message);
     if (connection.send(message, isBulk(message) ? findResendKey(message) : null)) {
       sentCounter.increment();
@@ -362,6 +365,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     @Override
     public PeerMessage decodeFrame(byte[] frame) throws IOException {
       PeerMessage message = PeerMessage.parseFrom(frame);
+      announcements.readAnnouncements(message);
       if (message.hasOwnership() && frame.length >= MIN_BULK_MESSAGE_BYTES) {
         carriesBulk = true;
       }

@@ -1,5 +1,10 @@
 package io.orgledger.internal.tcp;
 
+import io.orgledger.internal.proto.KeyAnnouncement;
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.proto.MemberUpdates;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -152,20 +157,17 @@ class PeerKeysTest {
   @Test
   void listsTheKeysOfALargeFleet() throws Exception {
     raiseFeatureLevel();
-    List<Peer> members = Stream.generate(() -> new Peer(true)).limit(20).toList();
+    Peer member = new Peer(true);
     Peer joiner = new Peer(true);
     Peer reader = new Peer(/* canWrite= */ false);
 
-    for (Peer member : members) {
-      waitUntilDelivered(joiner, member);
+    // A slow machine may need several windows.
+    while (!joiner.hasListed && peers.size() < 4 * PeerKeyListing.READS_PER_LISTING) {
+      waitUntilDelivered(joiner, new Peer(true));
     }
+    waitUntilDelivered(joiner, member);
 
-    assertThat(joiner.readNames)
-        .doesNotContainAnyElementsOf(
-            members.stream()
-                .skip(PeerKeyListing.READS_PER_LISTING + 1)
-                .map(member -> member.keys.getIdentity().getObjectName())
-                .toList());
+    assertThat(joiner.readNames).doesNotContain(member.keys.getIdentity().getObjectName());
     reader.sendMessage(joiner);
     assertThat(reader.events.take()).isEqualTo(FAILURE);
     assertThat(joiner.events).doesNotContain(MESSAGE);
@@ -184,6 +186,69 @@ class PeerKeysTest {
     assertThat(identity.publicKey).isEqualTo(PeerTls.hashCertificate(identity.tls.certificate));
     assertThat(earlier.keys.getIdentity().publicKey.size())
         .isEqualTo(PeerIdentity.PUBLIC_KEY_BYTES);
+  }
+
+  @Test
+  void acceptsTheKeyThatGossipHasAnnounced() throws Exception {
+    raiseFeatureLevel();
+    Peer joiner = new Peer(true);
+    Peer neighbor = new Peer(true);
+    Peer member = new Peer(true);
+
+    deliverMessage(joiner, neighbor, createGossip("joiner:1", "joiner:1"));
+    deliverMessage(neighbor, member, createGossip("neighbor:1", "joiner:1"));
+    waitUntilDelivered(joiner, member);
+
+    assertThat(member.readNames).doesNotContain(joiner.keys.getIdentity().getObjectName());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "0, true"})
+  void ignoresAnAnnouncementOfAnotherEpochOrThroughARelay(long epoch, boolean relayed)
+      throws Exception {
+    raiseFeatureLevel();
+    Peer sender = new Peer(true);
+    Peer member = new Peer(true);
+    Peer reader = new Peer(/* canWrite= */ false);
+    KeyAnnouncement.Builder announcement =
+        KeyAnnouncement.newBuilder()
+            .setAddress("reader:1")
+            .setEpoch(epoch)
+            .setCertificateHash(reader.keys.getIdentity().publicKey);
+
+    deliverMessage(
+        sender,
+        member,
+        PeerMessage.newBuilder().setRelayed(relayed).addKeyAnnouncements(announcement).build());
+
+    PeerMessage passedOn = deliverMessage(member, sender, createGossip("member:1", "reader:1"));
+    assertThat(passedOn.getKeyAnnouncementsList()).isEmpty();
+    reader.sendMessage(member);
+    assertThat(reader.events.take()).isEqualTo(FAILURE);
+    assertThat(member.events).doesNotContain(MESSAGE);
+  }
+
+  private static PeerMessage createGossip(String senderAddress, String standbyAddress) {
+    MemberRecord.Builder standby =
+        MemberRecord.newBuilder().setAddress(standbyAddress).setState(MemberRecord.State.STANDBY);
+    return PeerMessage.newBuilder()
+        .setSender(MemberRecord.newBuilder().setAddress(senderAddress))
+        .setUpdates(MemberUpdates.newBuilder().addMembers(standby))
+        .build();
+  }
+
+  /** Returns {@code message} as it has arrived. */
+  private static PeerMessage deliverMessage(Peer sender, Peer receiver, PeerMessage message)
+      throws InterruptedException {
+    sender.sendMessage(receiver, message);
+    while (true) {
+      if (receiver.events.poll(10, MILLISECONDS) instanceof PeerMessage received) {
+        return received;
+      }
+      if (sender.events.remove(FAILURE)) {
+        sender.sendMessage(receiver, message);
+      }
+    }
   }
 
   private void raiseFeatureLevel() {
@@ -221,6 +286,7 @@ class PeerKeysTest {
     final TcpNetwork network;
     final Set<String> readNames = ConcurrentHashMap.newKeySet();
     volatile boolean canWrite;
+    volatile boolean hasListed;
 
     Peer(boolean canWrite) {
       this.canWrite = canWrite;
@@ -233,7 +299,11 @@ class PeerKeysTest {
     }
 
     void sendMessage(Peer target) {
-      loop.execute(() -> network.send("127.0.0.1:" + target.network.getPort(), MESSAGE));
+      sendMessage(target, MESSAGE);
+    }
+
+    void sendMessage(Peer target, PeerMessage message) {
+      loop.execute(() -> network.send("127.0.0.1:" + target.network.getPort(), message));
     }
 
     @Override
@@ -264,7 +334,7 @@ class PeerKeysTest {
 
     @Override
     public void list(String prefix, String continuationToken, Consumer<ListResult> callback) {
-      store.list(prefix, continuationToken, callback);
+      store.list(prefix, continuationToken, callback.andThen(result -> hasListed = true));
     }
 
     @Override
