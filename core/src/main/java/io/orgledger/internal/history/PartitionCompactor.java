@@ -23,7 +23,7 @@ final class PartitionCompactor {
 
   PartitionCompactor(HistorySettings settings) {
     this.settings = settings;
-    spanningSections = new SpanningSections(settings.stepBytes() / 2);
+    spanningSections = new SpanningSections(settings.stepBytes());
   }
 
   /** Adds the closed records after the manifest's end as one run. Reports whether time advanced. */

@@ -93,7 +93,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
         sections -> {
           long closedTime = listing.computeClosedTime(manifestTime, placeholders);
           long tailEndTime = Math.min(selectedTime, closedTime);
-          spanning.replaceSections(selected, sections, tailEndTime);
+          spanning.updateSections(selected, sections, tailEndTime);
           callback.accept(new PartitionTail(tailEndTime, closedTime, sections));
         });
   }

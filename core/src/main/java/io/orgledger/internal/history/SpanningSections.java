@@ -26,10 +26,11 @@ final class SpanningSections {
     return sectionsByInterval.isEmpty() ? null : sectionsByInterval.get(interval);
   }
 
-  /** Keeps those of {@code sections} that end after {@code endTime}. The lists are parallel. */
-  void replaceSections(List<Interval> intervals, List<StoredBlocks> sections, long endTime) {
-    sectionsByInterval.clear();
-    long totalBytes = 0;
+  /** Adds {@code sections}, and keeps those that end after {@code endTime}. The lists are parallel. */
+  void updateSections(List<Interval> intervals, List<StoredBlocks> sections, long endTime) {
+    sectionsByInterval.keySet().removeIf(interval -> interval.getEndTime() <= endTime);
+    long totalBytes =
+        sectionsByInterval.values().stream().mapToLong(section -> section.blocks().size()).sum();
     for (int index = 0; index < intervals.size(); index++) {
       Interval interval = intervals.get(index);
       int byteCount = sections.get(index).blocks().size();
@@ -37,9 +38,9 @@ final class SpanningSections {
       if (interval.getKind() == Interval.Kind.KIND_OPEN
           && interval.getEndTime() > endTime
           && byteCount > 0
-          && byteCount <= Math.min(MAX_SECTION_BYTES, maxBytes - totalBytes)) {
+          && byteCount <= Math.min(MAX_SECTION_BYTES, maxBytes - totalBytes)
+          && sectionsByInterval.putIfAbsent(interval, sections.get(index)) == null) {
         totalBytes += byteCount;
-        sectionsByInterval.put(interval, sections.get(index));
       }
     }
   }

@@ -45,6 +45,11 @@ class PartitionTailTest {
     PartitionTail first = loadStep(listing, 2 * INTERVAL_MICROS, spanning);
     PartitionTail expected = loadStep(listing, first.endTime(), new SpanningSections(0));
 
+    // Each pass ends with a step that finds nothing.
+    loadStep(
+        new IntervalListing(listing.intervals(), listing.memberLogIds(), first.endTime()),
+        first.endTime(),
+        spanning);
     first.sections().forEach(section -> objects.remove(section.objectName()));
 
     assertThat(expected.sections()).containsAnyElementsOf(first.sections());
