@@ -127,30 +127,21 @@ public final class ArchiveMaintainer {
             .sorted(Comparator.comparingLong(Member::logId))
             .toList();
     for (int partition = 0; partition < HistoryNames.PARTITION_COUNT; partition++) {
-      if (!members.isEmpty() && selectMaintainer(members, partition).logId() == logId) {
-        partitions.computeIfAbsent(
-            partition,
-            index -> new PartitionMaintainer(index, scheduler, store, settings, metrics));
+      PartitionAssignment assignment =
+          members.isEmpty() ? null : PartitionAssignment.compute(members, partition);
+      PartitionMaintainer current = partitions.get(partition);
+      if (assignment != null
+          && (assignment.selectedLogId() == logId
+              || (current != null && current.isKeptBy(logId, assignment)))) {
+        partitions
+            .computeIfAbsent(
+                partition,
+                index -> new PartitionMaintainer(index, scheduler, store, settings, metrics))
+            .setAssignment(logId, assignment);
       } else {
         partitions.remove(partition);
       }
     }
-  }
-
-  /**
-   * Partitions have no local state, so an even division matters more than a stable one. In a large
-   * fleet each has many candidates, and takes a fifth of a slow core from the one that it selects.
-   */
-  static Member selectMaintainer(List<Member> members, int partition) {
-    return IntStream.iterate(
-            partition % members.size(),
-            index -> index < members.size(),
-            index -> index + HistoryNames.PARTITION_COUNT)
-        .mapToObj(members::get)
-        .min(
-            Comparator.comparing((Member member) -> member.advertisement().isReduced())
-                .thenComparing(member -> member.advertisement().loadClass()))
-        .orElseThrow();
   }
 
   private void runDuePasses(List<Interval> intervals) {

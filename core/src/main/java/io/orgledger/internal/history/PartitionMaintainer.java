@@ -1,5 +1,7 @@
 package io.orgledger.internal.history;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -53,6 +55,10 @@ final class PartitionMaintainer {
 
   private long delayStartNanos;
   private boolean wasIdle;
+  private long logId;
+
+  /** Null in a standby, whose partitions have one maintainer each. */
+  private @Nullable PartitionAssignment assignment;
 
   private enum Step {
     READ,
@@ -82,6 +88,21 @@ final class PartitionMaintainer {
     compactor = new PartitionCompactor(settings);
     stored = StoredManifest.ofAbsent(partition);
     startDelay();
+  }
+
+  /** Later passes change nothing unless {@code assignment} gives the partition to {@code logId}. */
+  void setAssignment(long logId, PartitionAssignment assignment) {
+    this.logId = logId;
+    this.assignment = assignment;
+  }
+
+  /**
+   * Returns whether the other members may still leave the partition to {@code logId}. They do so
+   * again if it stops being busy before the selected member has put a manifest.
+   */
+  boolean isKeptBy(long logId, PartitionAssignment assignment) {
+    return stored.manifest().getMaintainerLogId() == logId
+        && !assignment.eligibleLogIds().isEmpty();
   }
 
   /** The jitter keeps the partitions of a fleet from ingesting in the same second. */
@@ -184,6 +205,13 @@ final class PartitionMaintainer {
           current -> {
             stored = current;
             failures.remove(Step.READ);
+            long overdueTime =
+                listing.maxTime() - NANOSECONDS.toMicros(settings.ingestDelayNanos() / 2 * 3);
+            if (assignment != null
+                && !assignment.isMaintainer(logId, current.manifest(), overdueTime)) {
+              finish();
+              return;
+            }
             if (current.manifest().getSequence() == sweptSequence) {
               ingestIntervals();
               return;
@@ -275,6 +303,7 @@ final class PartitionMaintainer {
         return;
       }
       var update = new ManifestUpdate(createTask(step, next), stored, settings);
+      update.next.setMaintainerLogId(logId);
       body.accept(
           update,
           () ->

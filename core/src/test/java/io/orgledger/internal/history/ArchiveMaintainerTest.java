@@ -1,5 +1,6 @@
 package io.orgledger.internal.history;
 
+import io.orgledger.internal.proto.HistoryManifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.placement.Advertisement;
@@ -25,6 +26,19 @@ class ArchiveMaintainerTest {
         .startsWith(0L, 1L, 2L, 0L, 1L, 2L);
   }
 
+  @Test
+  void leavesAPartitionToItsEligibleMaintainerUntilItIsOverdue() {
+    var assignment = new PartitionAssignment(/* selectedLogId= */ 1, List.of(1L, 2L));
+    var manifest = HistoryManifest.newBuilder().setMaintainerLogId(2).setEndTime(100).build();
+    var ofBusyMember = manifest.toBuilder().setMaintainerLogId(3).build();
+
+    assertThat(assignment.isMaintainer(2, manifest, /* overdueTime= */ 100)).isTrue();
+    assertThat(assignment.isMaintainer(1, manifest, /* overdueTime= */ 100)).isFalse();
+    assertThat(assignment.isMaintainer(1, manifest, /* overdueTime= */ 101)).isTrue();
+    assertThat(assignment.isMaintainer(1, ofBusyMember, /* overdueTime= */ 100)).isTrue();
+    assertThat(assignment.isMaintainer(3, ofBusyMember, /* overdueTime= */ 100)).isFalse();
+  }
+
   private static List<Member> selectMaintainers(int memberCount, IntFunction<LoadClass> loadClass) {
     List<Member> members =
         IntStream.range(0, memberCount)
@@ -36,7 +50,7 @@ class ArchiveMaintainerTest {
                                 1, 1, 1, List.of(), List.of(), loadClass.apply(index))))
             .toList();
     return IntStream.range(0, HistoryNames.PARTITION_COUNT)
-        .mapToObj(partition -> ArchiveMaintainer.selectMaintainer(members, partition))
+        .mapToObj(partition -> members.get((int) PartitionAssignment.compute(members, partition).selectedLogId()))
         .toList();
   }
 }

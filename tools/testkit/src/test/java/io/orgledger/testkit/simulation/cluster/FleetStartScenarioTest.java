@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.internal.history.HistoryNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.history.HistorySettings;
@@ -66,6 +67,41 @@ class FleetStartScenarioTest {
     scenario.world.waitUntil(joiner::isReady, Duration.ofSeconds(2));
 
     assertThat(targets).hasSize(REPLICA_COUNT);
+  }
+
+  @Test
+  @Tag("slow")
+  void keepsTheMaintainersOfTheHistoryWhileReplicasJoin() {
+    List<SimulatedReplica> replicas = startFleet(REPLICA_COUNT);
+    String manifestName = HistoryNames.getManifestName(HistoryNames.getPartition(Scenario.KEY));
+    List<String> maintainers = new ArrayList<>();
+    scenario.store.setFaultSelector(
+        request -> {
+          if (request.isPut(manifestName)) {
+            maintainers.add(request.clientAddress());
+          }
+          return StoreFault.NONE;
+        });
+    waitForIngest(maintainers);
+    String first = maintainers.get(0);
+
+    IntStream.range(0, 24).forEach(index -> scenario.startReplica("joiner" + index));
+    maintainers.clear();
+    waitForIngest(maintainers);
+    assertThat(maintainers).containsOnly(first);
+
+    replicas.stream()
+        .filter(replica -> replica.getAddress().equals(first))
+        .forEach(replica -> replica.getProcess().crash());
+    maintainers.clear();
+    waitForIngest(maintainers);
+    assertThat(maintainers).doesNotContain(first);
+  }
+
+  private void waitForIngest(List<String> maintainers) {
+    scenario.saveWrite(
+        scenario.cluster.getLiveReplicas().get(0), scenario.createWrite(Scenario.KEY));
+    scenario.world.waitUntil(() -> !maintainers.isEmpty(), Duration.ofSeconds(100));
   }
 
   @Test
