@@ -79,6 +79,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [gossip-and-partitions](decisions/membership/gossip-and-partitions.md) | Gossip, relays and the partition rule | Current |
 | [health](decisions/membership/health.md) | A replica gives up its keys if a peer would serve them better | Current |
 | [joining](decisions/membership/joining.md) | Which replicas may join | Current |
+| [fleet-size](decisions/membership/fleet-size.md) | Joins, mass starts, probes, the ingest and gossip at 400 and 1,000 replicas | Current |
 | [partitions-and-overload](decisions/membership/partitions-and-overload.md) | Faster partitions, and no seals under overload | Current |
 | [peer-keys](decisions/membership/peer-keys.md) | Peers authenticate without a secret in the bucket | Extended by [peer-tls](decisions/membership/peer-tls.md) |
 | [peer-tls](decisions/membership/peer-tls.md) | Peers use TLS with certificates that are pinned through the bucket | Current |

@@ -188,6 +188,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: membership
 
+- [Hundreds of simultaneous starts overloaded the first shard](fixed/membership/mass-start-overloads-first-shard.md)
 - [Large messages failed if a peer port accepted no new connection](fixed/membership/bulk-connection-fails-to-open.md)
 - [A rolling deploy failed writes on a slow peer link](fixed/membership/deploy-on-slow-peer-link.md)
 - [One root whose gets failed blocked cold starts and rejoins](fixed/membership/failing-root-blocks-joins.md)

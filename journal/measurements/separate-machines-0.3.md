@@ -71,7 +71,7 @@ In E, two generators recorded histories for 270 s, and `check` found no violatio
 3. **The zonal tier** had a p50 of 26 ms and a p99 of 47 to 74 ms in each second, against a target of 25, at $0.156. After the loss of a zone no write failed, and the totals were exact.
    The slowest write took 7.6 s against 5, and the p50 stayed near 100 ms for 25 s ([analysis](../decisions/commit/zonal-latency.md)).
 4. **The first table does not hold at 400 replicas**, apart from the pause, two of three kills, and failed writes. [What is known of the causes](../bugs/open/latency-at-400-replicas.md).
-5. **Not answered.** 1,000 replicas [did not start](../bugs/open/mass-start-overloads-first-shard.md). At 400, each replica had one peer connection for each other member.
+5. **Not answered.** 1,000 replicas [did not start](../bugs/fixed/membership/mass-start-overloads-first-shard.md). At 400, each replica had one peer connection for each other member.
 6. **The network caused B's overload.** The JVM had about a quarter of the core in B, and the same load with a second core gave C. B still shows that a fleet beyond its capacity degrades badly:
    a refusal took 1.7 s at the median, and the backlog outlasted the load by 25 s.
 

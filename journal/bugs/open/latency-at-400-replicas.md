@@ -9,3 +9,5 @@ No cause is traced, and no test reproduces it. The logs and counters show:
 - **Streams changed often:** 1,601 grants and 6,651 fallbacks in 310 s.
 - **Membership traffic was 14.7 KB/s for each replica**, five times that at a7c3233. Weights and load classes travel with it.
 - **The first shard was the busiest**, at 67% against a median of 20%. It has all of `changes/`, which took 3,400 GETs a second. `probes/` took another 2,900.
+
+[fleet-size.md](../../decisions/membership/fleet-size.md) has the later changes for joiners, membership traffic and the first shard.

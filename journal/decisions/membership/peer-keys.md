@@ -49,4 +49,4 @@ Six replicas, 1,000 writes/s for 45 s with `s3-standard` latencies, one rotation
 first, since a refused handshake makes both sides reread the epoch. No write failed, no answer was `unknown` or `unavailable`, no log was
 sealed, and the slowest write took 313 ms. It has not been measured on a large fleet.
 
-The record now also has a certificate, with which peers [use TLS](peer-tls.md).
+The record now also has a certificate, with which peers [use TLS](peer-tls.md). A large fleet [reads few records](fleet-size.md#peer-keys).

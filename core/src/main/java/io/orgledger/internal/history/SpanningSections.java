@@ -26,7 +26,9 @@ final class SpanningSections {
     return sectionsByInterval.isEmpty() ? null : sectionsByInterval.get(interval);
   }
 
-  /** Adds {@code sections}, and keeps those that end after {@code endTime}. The lists are parallel. */
+  /**
+   * Adds {@code sections}, and keeps those that end after {@code endTime}. The lists are parallel.
+   */
   void updateSections(List<Interval> intervals, List<StoredBlocks> sections, long endTime) {
     sectionsByInterval.keySet().removeIf(interval -> interval.getEndTime() <= endTime);
     long totalBytes =

@@ -1,11 +1,11 @@
 package io.orgledger.internal.history;
 
-import io.orgledger.internal.proto.HistoryManifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.HistoryManifest;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -50,7 +50,9 @@ class ArchiveMaintainerTest {
                                 1, 1, 1, List.of(), List.of(), loadClass.apply(index))))
             .toList();
     return IntStream.range(0, HistoryNames.PARTITION_COUNT)
-        .mapToObj(partition -> members.get((int) PartitionAssignment.compute(members, partition).selectedLogId()))
+        .mapToObj(
+            partition ->
+                members.get((int) PartitionAssignment.compute(members, partition).selectedLogId()))
         .toList();
   }
 }

@@ -1,10 +1,5 @@
 package io.orgledger.internal.tcp;
 
-import io.orgledger.internal.proto.KeyAnnouncement;
-import io.orgledger.internal.proto.MemberRecord;
-import io.orgledger.internal.proto.MemberUpdates;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +12,9 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.HandshakeChallenge;
 import io.orgledger.internal.proto.HandshakeProof;
+import io.orgledger.internal.proto.KeyAnnouncement;
+import io.orgledger.internal.proto.MemberRecord;
+import io.orgledger.internal.proto.MemberUpdates;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectFormat;
@@ -35,10 +33,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only a process that can write to the bucket is a peer. */
 @Timeout(30)

@@ -1,8 +1,8 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.internal.history.HistoryNames;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
