@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -169,7 +171,10 @@ class OrgledgerClientTest {
     assertThat(runScript(client, LONG_TIMEOUT, unknown, conflict)).isEqualTo(Status.REJECTED);
     assertThat(runScript(client, SHORT_TIMEOUT, unknown, rejected)).isEqualTo(Status.UNKNOWN);
     assertThat(runScript(client, SHORT_TIMEOUT, unknown, unavailable)).isEqualTo(Status.UNKNOWN);
-    assertThat(runScript(client, SHORT_TIMEOUT, unavailable)).isEqualTo(Status.UNAVAILABLE);
+    // An attempt that is open at the deadline makes the result unknown. After this refusal, retries
+    // start only at multiples of 250 ms, and so none starts just before it.
+    Response overloaded = Messages.createError(STATUS_UNAVAILABLE, ErrorCodes.OVERLOADED, "");
+    assertThat(runScript(client, Duration.ofMillis(490), overloaded)).isEqualTo(Status.UNAVAILABLE);
     replicas.get(0).handler = (request, callback) -> {};
     assertThat(submitWrite(client, "org", SHORT_TIMEOUT).status()).isEqualTo(Status.UNKNOWN);
   }
@@ -400,9 +405,17 @@ class OrgledgerClientTest {
                     .submit(
                         Write.of("org", RequestId.random(), createCommand(name), ""),
                         name.equals("internal") ? SHORT_TIMEOUT : LONG_TIMEOUT)
-                    .join()
-                    .errorCode())
+                    .join())
+        .map(OrgledgerClientTest::getLastErrorCode)
         .toList();
+  }
+
+  /** A refused write ends as unknown if one of its retries is open at the deadline. */
+  private static String getLastErrorCode(WriteResult<String> result) {
+    Matcher lastAttempt = Pattern.compile("last attempt: (\\w+):").matcher(result.errorMessage());
+    return result.status() == Status.UNKNOWN && lastAttempt.find()
+        ? lastAttempt.group(1)
+        : result.errorCode();
   }
 
   private OrgledgerClient startCluster(int replicaCount) throws Exception {
