@@ -15,6 +15,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Two kills quarantined a correct operation for good](open/kills-quarantine-correct-operation.md)
 - [A replica that lost its large store packets kept its keys](open/large-packets-keep-keys.md)
 - [Each retry of a write that a proxy refused sealed a replica](open/late-413-seals-replicas.md)
+- [Interval objects accumulate if the store lists slowly (open)](open/interval-objects-accumulate.md)
+- [Seeds that have failed](open/seeds-that-fail.md)
 - [Leads that led to no change](open/leads-without-a-fix.md)
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)

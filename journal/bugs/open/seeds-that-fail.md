@@ -1,11 +1,12 @@
-# Nine of 20,000 fresh seeds fail
+# Seeds that have failed
 
-Seeds from 113000000 at fbc577c2 acknowledged 3.3 million writes. None lost a write or applied one twice. `orgledger simulate --seed N --trace` replays each. Only the first was traced, and that in part.
+`orgledger simulate --seed N --trace` replays a seed, but only at the commit that found it. No seed below lost a write or applied one twice.
 
-| Seeds | Failure |
-| --- | --- |
-| 113006256 | **An erasure completes while two runs of a second engine's log still have the content.** The log was sealed as `engine_fenced`. Another replica then deleted its member object without deleting its runs, so nothing finds them again |
-| 113008531, 113008902, 113014688 | Unreferenced runs still exist after 2 minutes. Each is also in the log of a second engine, so the cause is probably the same |
-| 113002420, 113019372 | In the simulator's workload of restores, the events of an invoice cannot be listed: the recorded events sum to less than its lines. The read is refused, and gives no partial answer |
-| 113003301, 113008720 | A read of the past fails because its buckets do not answer. The check may be too strict |
-| 113017746 | A write times out in a period in which promise 5 requires an answer |
+| Seeds | Commit | Cause | State |
+| --- | --- | --- | --- |
+| 113006256, 113008531, 113008902, 113014688 | fbc577c2 | [A member object was deleted before its log's runs](../fixed/commit/member-deleted-before-runs.md) | Fixed |
+| 113002420, 113019372 | fbc577c2 | [A record was days older than its event](../fixed/time/record-precedes-its-event.md) | Fixed |
+| 113003301; 124001949 | fbc577c2; 92ef8827 | [An undecided zonal read was reported as corruption](../fixed/commit/undecided-read-names-wrong-buckets.md) | Fixed |
+| 113017746 | fbc577c2 | [One 409 ended the probes of an idle shard](../fixed/membership/conflict-ends-idle-probes.md) | Fixed |
+| 124003131 | Before 13ab0f92 | [A waiting read delayed the answers of saved writes](../fixed/commit/read-delays-saved-answers.md) | Fixed |
+| 113008720 | fbc577c2 | [A listing timed a read out](../fixed/state/long-listing-fails-past-read.md). With that fixed, a read takes over 2 minutes, because [interval objects accumulate](interval-objects-accumulate.md) | Open |

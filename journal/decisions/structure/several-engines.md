@@ -8,7 +8,7 @@ One thread ran a replica's protocol and commands, so a replica used at most 1.9 
 
 A replica is **one member with several logs**. Each engine has a thread, a log, a router, a store client and a share of the memory limits. The first engine is the primary. Its thread also runs the one membership, the peer links and the stream writer.
 
-Safety is a property of each log, and no rule names a process. The rules, their models and the store audit are therefore unchanged. What changes is who tries:
+Safety is a property of each log, and no rule names a process. `model/members.pml` checks the life cycle of the logs and their member objects (rule 62). What changes is who tries:
 
 | Part | Design |
 | --- | --- |
@@ -92,11 +92,14 @@ The simulator isolates the protocol: `simulate --deploy 8 --engines N --restarts
 - A replica sealed its own secondary logs as a peer would. In a partition that waited for the stream's writer, and took 0.5 to 1 s longer than the primary. The engine now supplies its batches.
 - Secondary engines first did their store requests on their own threads. Archiving the history then took a quarter of that thread, so each has a store thread.
 - In 3 of 1,600 seeds, a process died between its member objects, and its sealer died too. No listing then led to the sealed, empty root. A sealer now stores the missing member object first.
+- A replica took a secondary log that its table lacked for a forgotten one, and [deleted its member object too early](../../bugs/fixed/commit/member-deleted-before-runs.md).
 - On four shared cores, twelve engines had a failover p99 of 0.7 to 1.1 s, against 0.27 to 0.66 s for four. More engines than cores only add concurrent takeovers.
 
 ## Limits
 
 The load report, and so the weight, follows the primary's thread only. That thread also passes on all peer messages and the requests of Java clients. With two engines and the Java client it had 27% of the samples, and the other 24%.
+
+Of a secondary engine's store requests, the health check sees only failed commits. It finds a failing shard by the primary's own requests and probes.
 
 ## Tests
 
