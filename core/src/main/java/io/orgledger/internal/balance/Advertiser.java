@@ -54,6 +54,7 @@ public final class Advertiser {
   private final WeightController weights = new WeightController();
   private final HotKeySelector hotKeySelector = new HotKeySelector();
   private final LoadClassifier classifier = new LoadClassifier();
+  private final StolenTimeDetector stolenTime = new StolenTimeDetector();
   private final KeyPins pins = new KeyPins();
   private final WithdrawalController withdrawals = new WithdrawalController();
   private final Metrics.Counter forwardCount;
@@ -152,7 +153,7 @@ public final class Advertiser {
             weight * weights.getFraction(),
             pins.getPinnedKeyHashes(),
             hotKeys,
-            withdrawals.isWithdrawn() ? LoadClass.WITHDRAWN : loadClass,
+            withdrawals.isWithdrawn() ? LoadClass.WITHDRAWN : stolenTime.isStolen() ? LoadClass.BUSY : loadClass,
             pins.getAssignments());
     int revision = self.advertisement().revision();
     if (self.isLive() && !self.advertisement().equals(intended.withRevision(revision))) {
@@ -166,13 +167,17 @@ public final class Advertiser {
     forwardsBeforePeriod = forwardCount.getValue();
     RequestCounter.Rates rates =
         requests.finishPeriod(period.seconds(), HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
+    WeightController.Fleet fleet = observer.describeFleet();
+    if (!fleet.peerLoads().isEmpty()) {
+ stolenTime.finishPeriod(period, fleet.computeMedian(LoadReport::getQueueDelayMicros));
+}
     load =
         LoadReport.newBuilder()
             .setQueueDelayMicros(period.meanDelayMicros())
+            .setStolenDelayMicros(stolenTime.getDelayMicros())
             .setCpuPercent(period.loadPercent())
             .setRequestsPerSecond((int) rates.requestsPerSecond())
             .build();
-    WeightController.Fleet fleet = observer.describeFleet();
     LoadClass previousClass = loadClass;
     loadClass =
         classifier.finishPeriod(
@@ -182,13 +187,18 @@ public final class Advertiser {
     if (loadClass == LoadClass.BUSY && previousClass != LoadClass.BUSY) {
       weights.onBecameBusy();
     }
+    if (stolenTime.isStolen()) {
+      withdrawIfUseful();
+      withdrawals.extendWithdrawal();
+    }
     withdrawals.finishPeriod(fleet, observer.computeWithdrawnShare());
+    boolean isDelayed = period.isDelayed() || stolenTime.isStolen();
     pins.finishPeriod(
         isAdapting() && !fleet.peerLoads().isEmpty() ? rates.busiestKeys() : List.of(),
         fleet.computeMedian(LoadReport::getRequestsPerSecond),
-        period.isDelayed());
+        isDelayed);
     if (isAdapting()) {
-      assignKeysIfStrained(period, fleet);
+      assignKeysIfStrained(isDelayed, period.loadPercent(), fleet);
       adaptWeight(period, fleet);
     }
     hotKeys = hotKeySelector.selectKeys(rates.busiestKeys(), period, observer::isHotElsewhere);
@@ -209,20 +219,20 @@ public final class Advertiser {
             observer.countNeighborsWithBacklog())) {
       withdrawalCount.increment();
       weights.onLoadRemoved();
-      LOGGER.info("replica {} has a backlog, and asks for no requests", settings.name());
+      LOGGER.info("replica {} is delayed, and asks for no requests: stolenDelayMicros={}", settings.name(), stolenTime.getDelayMicros());
     }
   }
 
-  private void assignKeysIfStrained(LoadSampler.Period period, WeightController.Fleet fleet) {
+  private void assignKeysIfStrained(boolean isDelayed, int loadPercent, WeightController.Fleet fleet) {
     boolean isStrained =
-        period.isDelayed() || (isWithdrawn() && period.loadPercent() > MAX_WITHDRAWN_LOAD_PERCENT);
+        isDelayed || (isWithdrawn() && loadPercent > MAX_WITHDRAWN_LOAD_PERCENT);
     strainedPeriodCount = isStrained && fleet.hasCalmPeers() ? strainedPeriodCount + 1 : 0;
     if (strainedPeriodCount >= STRAINED_PERIOD_COUNT
         && pins.hasDominantKey()
         && fleet.ownShare() <= MAX_ASSIGNING_SHARE) {
-      LoadClass maxClass = period.isDelayed() ? LoadClass.NORMAL : LoadClass.SPARE;
+      LoadClass maxClass = isDelayed ? LoadClass.NORMAL : LoadClass.SPARE;
       reportAssignments(
-          pins.assignMovableKeys(observer.rankSuccessors(maxClass), period.isDelayed()));
+          pins.assignMovableKeys(observer.rankSuccessors(maxClass), isDelayed));
     }
   }
 

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The load of the other members, from their advertisements and the acks of the overlay peers. */
 final class FleetObserver {
+  /** Cores that had lost half of their time had delays of about 5 ms. */
+  private static final int DELAY_MICROS_PER_PERCENT = 100;
+
   private final TickClock clock;
   private final MembershipSettings settings;
   private final LocalMember localMember;
@@ -46,7 +49,7 @@ final class FleetObserver {
    */
   List<Long> rankSuccessors(LoadClass maxClass) {
     return Stream.concat(
-            overlay.getPeers().stream().sorted(Comparator.comparingInt(this::getCpuPercent)),
+            overlay.getPeers().stream().sorted(Comparator.comparingInt(this::estimateLoadPercent)),
             overlay.listSuccessors(Integer.MAX_VALUE).stream())
         .filter(
             peer ->
@@ -61,9 +64,10 @@ final class FleetObserver {
         .toList();
   }
 
-  private int getCpuPercent(Member peer) {
+  /** A core that its host withholds looks idle, so its delay counts as load. */
+  private int estimateLoadPercent(Member peer) {
     LoadReport load = links.getLink(peer).load;
-    return load == null ? Integer.MAX_VALUE : load.getCpuPercent();
+    return load == null ? Integer.MAX_VALUE : load.getCpuPercent() + load.getStolenDelayMicros() / DELAY_MICROS_PER_PERCENT;
   }
 
   private boolean isOverlayPeerWithBacklog(long logId) {

@@ -51,6 +51,13 @@ final class WithdrawalController {
     return true;
   }
 
+  /** Keeps a present withdrawal beyond the end of this period. */
+  void extendWithdrawal() {
+    if (isWithdrawn()) {
+      remainingPeriodCount = Math.max(2, remainingPeriodCount);
+    }
+  }
+
   /**
    * Ends the withdrawal early if the peers are delayed, or too many members have withdrawn at once.
    */

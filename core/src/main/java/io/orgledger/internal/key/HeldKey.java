@@ -152,7 +152,7 @@ public final class HeldKey {
     lifeCycleState = requireNonNull(next);
   }
 
-  boolean isCheckpointing() {
+  public boolean isCheckpointing() {
     return allowsEvent(Event.FINISH_CHECKPOINT);
   }
 

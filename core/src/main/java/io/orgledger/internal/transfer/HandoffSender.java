@@ -61,6 +61,9 @@ final class HandoffSender {
   private static final Backoff PINNED_PROPOSAL_NANOS =
       new Backoff(MILLISECONDS.toNanos(10), SECONDS.toNanos(1));
 
+  private static final long CHECKPOINT_POLL_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MAX_CHECKPOINT_POLL_COUNT = 50;
+
   /** The rest of a drain's timeout is for lost messages, and successors that fail. */
   private static final double DRAIN_TIMEOUT_FRACTION = 0.7;
 
@@ -330,15 +333,29 @@ final class HandoffSender {
     if (move == null || move.successorLogId != senderLogId) {
       return;
     }
+    releaseAfterCheckpoint(move, grant, MAX_CHECKPOINT_POLL_COUNT);
+  }
+
+  /** A pinned key is in a checkpoint for a tenth of the time, during which it cannot reserve. */
+  private void releaseAfterCheckpoint(Move move, @Nullable ReservingGrant grant, int pollCount) {
+    if (moves.get(move.held.getKey()) != move) {
+      return;
+    }
+    boolean isPinned = isPinned(move);
+    if (isPinned && move.held.isCheckpointing() && pollCount > 0) {
+      scheduler.schedule(CHECKPOINT_POLL_NANOS, () -> releaseAfterCheckpoint(move, grant, pollCount - 1));
+      return;
+    }
     removeMove(move);
-    if (grant == null || !shouldReserveRound(move.held, grant)) {
-      keys.releaseKey(move.held, () -> sendKey(move.held, senderLogId, null));
+    long successorLogId = move.successorLogId;
+    if (grant == null || !(isPinned || shouldReserveRound(move.held, grant))) {
+      keys.releaseKey(move.held, () -> sendKey(move.held, successorLogId, null));
     } else {
       keys.reserveAndReleaseKey(
           move.held,
-          senderLogId,
+          successorLogId,
           grant.getToken(),
-          reserved -> sendKey(move.held, senderLogId, reserved));
+          reserved -> sendKey(move.held, successorLogId, reserved));
     }
   }
 

@@ -81,6 +81,28 @@ class UnevenFleetTest {
   }
 
   @Test
+  void movesDominantKeyAndRequestsOffCoreThatIsWithheldInBursts() {
+    simulation.setSlowdown(0.4);
+    simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.ZIPF_SAMPLE));
+    simulation.setWritesPerReplicaSecond(100);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+    SimulatedReplica holder = findHolder();
+
+    // Timers are 7 ms late on average. A quarter of the time in pauses would count as unhealthy.
+    Runnable resume = holder.getProcess().pauseRepeatedly(Duration.ofMillis(60), Duration.ofMillis(203));
+    Phase stolen = simulation.runSteadyLoad(Duration.ofSeconds(30));
+    boolean wasReady = holder.isReady();
+    resume.run();
+    simulation.runSteadyLoad(Duration.ofSeconds(8));
+    simulation.finish();
+
+    assertThat(findHolder()).isNotSameAs(holder);
+    assertThat(stolen.moveCount()).isEqualTo(1);
+    assertThat(wasReady).isFalse();
+    assertThat(holder.isReady()).isTrue();
+  }
+
+  @Test
   void keepsMostReplicasReadyWhenAllLoseTheirCpuAtOnce() {
     simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.UNIFORM));
     simulation.runSteadyLoad(Duration.ofSeconds(3));
