@@ -153,7 +153,9 @@ public final class Advertiser {
             weight * weights.getFraction(),
             pins.getPinnedKeyHashes(),
             hotKeys,
-            withdrawals.isWithdrawn() ? LoadClass.WITHDRAWN : stolenTime.isStolen() ? LoadClass.BUSY : loadClass,
+            withdrawals.isWithdrawn()
+                ? LoadClass.WITHDRAWN
+                : stolenTime.isStolen() ? LoadClass.BUSY : loadClass,
             pins.getAssignments());
     int revision = self.advertisement().revision();
     if (self.isLive() && !self.advertisement().equals(intended.withRevision(revision))) {
@@ -169,8 +171,8 @@ public final class Advertiser {
         requests.finishPeriod(period.seconds(), HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
     WeightController.Fleet fleet = observer.describeFleet();
     if (!fleet.peerLoads().isEmpty()) {
- stolenTime.finishPeriod(period, fleet.computeMedian(LoadReport::getQueueDelayMicros));
-}
+      stolenTime.finishPeriod(period, fleet.computeMedian(LoadReport::getQueueDelayMicros));
+    }
     load =
         LoadReport.newBuilder()
             .setQueueDelayMicros(period.meanDelayMicros())
@@ -219,20 +221,22 @@ public final class Advertiser {
             observer.countNeighborsWithBacklog())) {
       withdrawalCount.increment();
       weights.onLoadRemoved();
-      LOGGER.info("replica {} is delayed, and asks for no requests: stolenDelayMicros={}", settings.name(), stolenTime.getDelayMicros());
+      LOGGER.info(
+          "replica {} is delayed, and asks for no requests: stolenDelayMicros={}",
+          settings.name(),
+          stolenTime.getDelayMicros());
     }
   }
 
-  private void assignKeysIfStrained(boolean isDelayed, int loadPercent, WeightController.Fleet fleet) {
-    boolean isStrained =
-        isDelayed || (isWithdrawn() && loadPercent > MAX_WITHDRAWN_LOAD_PERCENT);
+  private void assignKeysIfStrained(
+      boolean isDelayed, int loadPercent, WeightController.Fleet fleet) {
+    boolean isStrained = isDelayed || (isWithdrawn() && loadPercent > MAX_WITHDRAWN_LOAD_PERCENT);
     strainedPeriodCount = isStrained && fleet.hasCalmPeers() ? strainedPeriodCount + 1 : 0;
     if (strainedPeriodCount >= STRAINED_PERIOD_COUNT
         && pins.hasDominantKey()
         && fleet.ownShare() <= MAX_ASSIGNING_SHARE) {
       LoadClass maxClass = isDelayed ? LoadClass.NORMAL : LoadClass.SPARE;
-      reportAssignments(
-          pins.assignMovableKeys(observer.rankSuccessors(maxClass), isDelayed));
+      reportAssignments(pins.assignMovableKeys(observer.rankSuccessors(maxClass), isDelayed));
     }
   }
 

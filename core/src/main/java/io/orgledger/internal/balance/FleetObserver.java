@@ -67,7 +67,9 @@ final class FleetObserver {
   /** A core that its host withholds looks idle, so its delay counts as load. */
   private int estimateLoadPercent(Member peer) {
     LoadReport load = links.getLink(peer).load;
-    return load == null ? Integer.MAX_VALUE : load.getCpuPercent() + load.getStolenDelayMicros() / DELAY_MICROS_PER_PERCENT;
+    return load == null
+        ? Integer.MAX_VALUE
+        : load.getCpuPercent() + load.getStolenDelayMicros() / DELAY_MICROS_PER_PERCENT;
   }
 
   private boolean isOverlayPeerWithBacklog(long logId) {

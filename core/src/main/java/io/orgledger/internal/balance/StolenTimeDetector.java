@@ -8,7 +8,9 @@ package io.orgledger.internal.balance;
 final class StolenTimeDetector {
   private static final double SAMPLE_WEIGHT = 0.25;
 
-  /** With this bound one period, such as that of a garbage collection, stays below the threshold. */
+  /**
+   * With this bound one period, such as that of a garbage collection, stays below the threshold.
+   */
   private static final int MAX_SAMPLE_MICROS = 12_000;
 
   private static final int MIN_DELAY_MICROS = 4_000;

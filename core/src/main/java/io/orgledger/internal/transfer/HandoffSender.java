@@ -343,7 +343,8 @@ final class HandoffSender {
     }
     boolean isPinned = isPinned(move);
     if (isPinned && move.held.isCheckpointing() && pollCount > 0) {
-      scheduler.schedule(CHECKPOINT_POLL_NANOS, () -> releaseAfterCheckpoint(move, grant, pollCount - 1));
+      scheduler.schedule(
+          CHECKPOINT_POLL_NANOS, () -> releaseAfterCheckpoint(move, grant, pollCount - 1));
       return;
     }
     removeMove(move);

@@ -75,7 +75,7 @@ public final class Deploy {
 
   /** Restarts the oldest replica {@code restartCount} times, and waits for the drains and joins. */
   void run(Style style, int restartCount, Duration interval) {
-    idleReplicas.addAll(fleet.getReadyReplicas());
+    idleReplicas.addAll(fleet.getServingReplicas());
     for (int index = 0; index < restartCount; index++) {
       world.schedule(
           index * interval.toNanos(),

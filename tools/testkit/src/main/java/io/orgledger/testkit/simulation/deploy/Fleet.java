@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.deploy;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.api.Replica;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.key.OwnershipSettings;
 import io.orgledger.internal.placement.Member;
@@ -144,6 +145,16 @@ final class Fleet {
   /** Returns the replicas that are ready, oldest first. */
   List<SimulatedReplica> getReadyReplicas() {
     return allReplicas.stream().filter(SimulatedReplica::isReady).toList();
+  }
+
+  /** Returns the replicas that are ready or have withdrawn, oldest first. */
+  List<SimulatedReplica> getServingReplicas() {
+    return getLiveReplicas().stream()
+        .filter(
+            replica ->
+                replica.isReady()
+                    || Replica.WITHDRAWN_REASON.equals(replica.getEngine().findUnreadyReason()))
+        .toList();
   }
 
   /** Returns the running replicas whose streams have open attachments, oldest first. */

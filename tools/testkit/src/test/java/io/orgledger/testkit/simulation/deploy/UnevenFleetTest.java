@@ -89,7 +89,8 @@ class UnevenFleetTest {
     SimulatedReplica holder = findHolder();
 
     // Timers are 7 ms late on average. A quarter of the time in pauses would count as unhealthy.
-    Runnable resume = holder.getProcess().pauseRepeatedly(Duration.ofMillis(60), Duration.ofMillis(203));
+    Runnable resume =
+        holder.getProcess().pauseRepeatedly(Duration.ofMillis(60), Duration.ofMillis(203));
     Phase stolen = simulation.runSteadyLoad(Duration.ofSeconds(30));
     boolean wasReady = holder.isReady();
     resume.run();
