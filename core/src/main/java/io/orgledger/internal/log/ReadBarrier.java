@@ -20,6 +20,9 @@ public final class ReadBarrier {
   /** Shorter than the time for which a replica must be silent before its peers seal its log. */
   private static final long RECENTLY_OPEN_NANOS = MILLISECONDS.toNanos(500);
 
+  /** An upload renews an older confirmation, so that the next segment need not wait for a read. */
+  private static final long RENEWAL_AGE_NANOS = MILLISECONDS.toNanos(400);
+
   private final long logId;
   private final Scheduler scheduler;
   private final Lifetime lifetime;
@@ -35,6 +38,7 @@ public final class ReadBarrier {
   private long confirmedNanos;
 
   private boolean readingRoot;
+  private boolean renewing;
 
   /** The sender of the batches and roots that confirm the log. */
   interface CommitPath {
@@ -92,6 +96,10 @@ public final class ReadBarrier {
   private void runWhenRecentlyOpen(Runnable task) {
     if (isRecentlyOpen()) {
       task.run();
+      if (!renewing && scheduler.getNanos() - confirmedNanos >= RENEWAL_AGE_NANOS) {
+        renewing = true;
+        confirmOpenByRead(() -> renewing = false);
+      }
       return;
     }
     recentlyOpenCallbacks.add(task);
