@@ -171,7 +171,7 @@ final class MessageReceiver implements Network.Listener {
       return;
     }
     stalls.recordActivity();
-    publisher.publish(sender);
+    publisher.publishUnlessOnlyLoadClass(sender);
     if (targetLogId != openingLogId) {
       onOwnershipMessage.accept(message);
       return;

@@ -94,6 +94,18 @@ final class ViewPublisher {
     }
   }
 
+  /**
+   * Like {@link #publish}, but leaves a new load class to its batch. When a large fleet's load rises,
+   * the messages of each member would otherwise cause one more view on every replica.
+   */
+  void publishUnlessOnlyLoadClass(Member member) {
+    Member published = members.get(member.logId());
+    if (published == null
+        || !(member.equals(published) || MemberTable.differsOnlyInLoadClass(member, published))) {
+      publish(member);
+    }
+  }
+
   private void onMemberChanged(Member member, MemberTable.Source source) {
     long maxDelayNanos = settings.maxViewDelayNanos();
     if (source == MemberTable.Source.PEER_LOAD_CLASS) {

@@ -162,7 +162,8 @@ public final class MemberTable {
     }
   }
 
-  private static boolean differsOnlyInLoadClass(Member member, Member known) {
+  /** See {@link Source#PEER_LOAD_CLASS}. */
+  public static boolean differsOnlyInLoadClass(Member member, Member known) {
     return member.withAdvertisement(known.advertisement()).equals(known)
         && member.advertisement().hasSamePlacement(known.advertisement())
         && member.advertisement().hotKeys().equals(known.advertisement().hotKeys());

@@ -88,6 +88,22 @@ public final class Placement {
     return bestIndex < 0 ? null : members.get(bestIndex);
   }
 
+  /**
+   * Like {@link #findPreferredOwner(long)} on {@link #selectMembers}, for a single key. It tests
+   * only the few members that outrank all earlier matches.
+   */
+  public @Nullable Member findPreferredOwner(long keyHash, Predicate<Member> filter) {
+    int bestIndex = -1;
+    for (int index = 0; index < nameHashes.length; index++) {
+      if (coversKey(index, keyHash)
+          && (bestIndex < 0 || compareMembers(keyHash, index, bestIndex) > 0)
+          && filter.test(members.get(index))) {
+        bestIndex = index;
+      }
+    }
+    return bestIndex < 0 ? null : members.get(bestIndex);
+  }
+
   /** Returns the number of members that score higher than {@code name} for the hash. */
   public int getRank(long keyHash, String name) {
     long score = computeScore(keyHash, Text.computeHash(name));

@@ -262,19 +262,28 @@ public final class View {
    * {@code earlier} still does.
    */
   public Placement selectContenders(View earlier, long logId) {
-    Map<Long, Member> earlierCandidates = new HashMap<>();
-    earlier.getCandidates().forEach(member -> earlierCandidates.put(member.logId(), member));
-    Predicate<Member> isNew =
-        member -> {
-          Member previous = earlierCandidates.get(member.logId());
-          return previous == null
-              || !previous.name().equals(member.name())
-              || !previous.advertisement().hasSamePlacement(member.advertisement());
-        };
+    Predicate<Member> isNew = createNewCandidateTest(earlier);
     if (getCandidates().stream()
         .noneMatch(member -> member.logId() == logId && !isNew.test(member))) {
       return placement;
     }
     return placement.selectMembers(isNew.or(member -> member.logId() == logId));
+  }
+
+  /** Returns the changes of the targets since {@code earlier}. */
+  public TargetChanges compareTargets(View earlier) {
+    return new TargetChanges(placement, createNewCandidateTest(earlier));
+  }
+
+  /** Matches the members that were no candidates in {@code earlier}, or had other scores. */
+  private static Predicate<Member> createNewCandidateTest(View earlier) {
+    Map<Long, Member> earlierCandidates = new HashMap<>();
+    earlier.getCandidates().forEach(member -> earlierCandidates.put(member.logId(), member));
+    return        member -> {
+          Member previous = earlierCandidates.get(member.logId());
+          return previous == null
+              || !previous.name().equals(member.name())
+              || !previous.advertisement().hasSamePlacement(member.advertisement());
+        };
   }
 }

@@ -8,6 +8,7 @@ import io.orgledger.internal.routing.Call.Location;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Tells successors which keys have calls waiting at a suspect, so that they read ahead. */
 final class PrefetchHints {
@@ -44,22 +45,15 @@ final class PrefetchHints {
                 (call.location == Location.FORWARDED || call.location == Location.DELAYED)
                     && !call.hinted
                     && suspectLogIds.contains(call.targetLogId));
-    if (calls.isEmpty()) {
-      return;
-    }
+    Placement placement = membership.getView().getPlacement();
     // Members that fail together, as in a split or the loss of a zone, are probably sealed
     // together.
-    Placement survivors =
-        membership
-            .getView()
-            .getPlacement()
-            .selectMembers(
-                member ->
-                    !unresponsiveLogIds.contains(member.logId())
-                        && !membership.isSuspected(member.logId()));
+    Predicate<Member> isSurvivor =
+        member ->
+            !unresponsiveLogIds.contains(member.logId()) && !membership.isSuspected(member.logId());
     for (Call call : calls) {
       call.hinted = true;
-      Member successor = survivors.findPreferredOwner(call.keyHash);
+      Member successor = placement.findPreferredOwner(call.keyHash, isSurvivor);
       if (successor != null && !call.isNoTakeoverRead()) {
         outbox
             .getMessage(successor.logId(), call.getKey().length())

@@ -43,6 +43,26 @@ class ViewPublisherTest {
   }
 
   @Test
+  void publishesSendersWeightAtOnceAndItsLoadClassWithTheBatch() {
+    mergeAdvertisements(Advertisement.DEFAULT);
+    Member sender = table.findMember(1);
+    Member busy =
+        sender.withAdvertisement(new Advertisement(1, 1, 1, List.of(), List.of(), LoadClass.BUSY));
+    Member reduced =
+        sender.withAdvertisement(
+            new Advertisement(2, 1, 0.5, List.of(), List.of(), LoadClass.BUSY));
+
+    table.merge(busy, MemberTable.Source.PEER);
+    publisher.publishUnlessOnlyLoadClass(busy);
+    assertThat(publisher.getView().findMember(1)).isEqualTo(sender);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(publisher.getView().findMember(1)).isEqualTo(busy);
+
+    publisher.publishUnlessOnlyLoadClass(reduced);
+    assertThat(publisher.getView().findMember(1)).isEqualTo(reduced);
+  }
+
+  @Test
   void changesDigestForWeightsAndHotKeysButNotForLoadClasses() {
     mergeAdvertisements(Advertisement.DEFAULT);
     long defaultDigest = table.getDigest();

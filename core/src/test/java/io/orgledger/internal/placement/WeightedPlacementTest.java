@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.orgledger.internal.base.Text;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,48 @@ class WeightedPlacementTest {
         .extracting(Member::logId)
         .containsExactly(1L, 3L);
     assertThat(createView(0.5, 1, 1, 1).selectContenders(earlier, 1).getMembers()).hasSize(4);
+  }
+
+  @Test
+  void findsExactlyTheKeysWithAnotherTarget() {
+    List<View> views =
+        List.of(
+            View.EMPTY,
+            createView(1, 1, 1, 1),
+            createView(1, 1, 1),
+            createView(1, 0.5, 1, 1, 1),
+            createView(1, 1, 3, 1));
+
+    for (View earlier : views) {
+      for (View view : views) {
+        TargetChanges changes = view.compareTargets(earlier);
+        for (long hash : LongStream.of(KEY_HASHES).limit(500).toArray()) {
+          long earlierLogId = findTargetLogId(earlier, hash);
+          assertThat(changes.hasOtherTarget(hash, earlierLogId))
+              .isEqualTo(findTargetLogId(view, hash) != earlierLogId);
+        }
+      }
+    }
+  }
+
+  private static long findTargetLogId(View view, long keyHash) {
+    Member target = view.findTarget(keyHash);
+    return target == null ? 0 : target.logId();
+  }
+
+  @Test
+  void findsPreferredOwnerAmongMatchingMembers() {
+    Placement placement = createView(0.25, 1, 1, 2, 8).getPlacement();
+    Predicate<Member> hasOddId = member -> member.logId() % 2 == 1;
+    Placement selected = placement.selectMembers(hasOddId);
+
+    assertThat(LongStream.of(KEY_HASHES).limit(2000))
+        .allMatch(
+            hash ->
+                placement
+                    .findPreferredOwner(hash, hasOddId)
+                    .equals(selected.findPreferredOwner(hash)));
+    assertThat(placement.findPreferredOwner(1, member -> false)).isNull();
   }
 
   @Test
