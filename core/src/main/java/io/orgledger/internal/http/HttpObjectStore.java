@@ -370,6 +370,8 @@ public final class HttpObjectStore implements ObjectStore {
           };
       if (request.hasUrgentCallback()) {
         loop.executeUrgently(task);
+      } else if (request.isFailoverStep()) {
+        loop.executeFirst(task);
       } else {
         loop.execute(task);
       }

@@ -14,8 +14,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
  * @param maxMemoryBytes heap of all keys' states above which the least recently used are unloaded,
  *     even if the memory budget has room
  * @param maxOfferBytes size of records above which a successor reads them from the store
- * @param maxDirectlyReadLogs number of sealed logs above which a successor waits for their
- *     recoverers to send the records
+ * @param maxDirectlyReadLogs number of sealed and suspected logs above which a successor waits for
+ *     their recoverers to send the records
  * @param maxHeldKeys number of held keys at which keys that have never had a holder are refused
  * @param scanPauseNanosPerKey pause between two scans for due checkpoints and excess memory, for
  *     each held key

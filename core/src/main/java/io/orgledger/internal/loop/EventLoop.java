@@ -69,6 +69,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private final Object queueLock = new Object();
 
   private ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> queuedFirstTasks = new ArrayDeque<>();
   private boolean runScheduled;
 
   /** Volatile for the watchdog. */
@@ -78,6 +79,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   // Protocol thread.
   private ArrayDeque<Runnable> batch = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> firstTasks = new ArrayDeque<>();
   private final ArrayDeque<Timer> deferredTimers = new ArrayDeque<>();
 
   /**
@@ -140,11 +142,23 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
    */
   @Override
   public void execute(Runnable task) {
+    queueTask(task, /* runsFirst= */ false);
+  }
+
+  /**
+   * Like {@link #execute}, but {@code task} runs at the start of the next slice. Unlike urgent
+   * tasks, any number of these delays the I/O by one slice at most.
+   */
+  public void executeFirst(Runnable task) {
+    queueTask(task, /* runsFirst= */ true);
+  }
+
+  private void queueTask(Runnable task, boolean runsFirst) {
     synchronized (queueLock) {
       if (stopped) {
         return;
       }
-      queuedTasks.add(task);
+      (runsFirst ? queuedFirstTasks : queuedTasks).add(task);
       if (runScheduled) {
         return;
       }
@@ -328,16 +342,19 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Runs one batch until it or the slice ends, and returns whether tasks remain. */
   private boolean runSlice(long startNanos) {
-    if (batch.isEmpty()) {
-      synchronized (queueLock) {
+    synchronized (queueLock) {
+      while (!queuedFirstTasks.isEmpty()) {
+        firstTasks.add(queuedFirstTasks.remove());
+      }
+      if (batch.isEmpty()) {
         ArrayDeque<Runnable> empty = batch;
         batch = queuedTasks;
         queuedTasks = empty;
       }
     }
-    do {
-      runEvent(batch.remove());
-    } while (!batch.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS);
+    // The batch keeps half of the slice, so a sequence of store requests cannot starve it.
+    runTasks(firstTasks, startNanos, SLICE_NANOS / 2);
+    runTasks(batch, startNanos, SLICE_NANOS);
     if (!batch.isEmpty()) {
       return true;
     }
@@ -345,8 +362,18 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       while (!deferredTimers.isEmpty()) {
         queuedTasks.addFirst(deferredTimers.removeLast());
       }
-      runScheduled = !queuedTasks.isEmpty();
+      runScheduled = !queuedTasks.isEmpty() || !queuedFirstTasks.isEmpty() || !firstTasks.isEmpty();
       return runScheduled;
+    }
+  }
+
+  /** Runs at least one of any {@code tasks}, and more until {@code limitNanos} after the start. */
+  private void runTasks(ArrayDeque<Runnable> tasks, long startNanos, long limitNanos) {
+    while (!tasks.isEmpty()) {
+      runEvent(tasks.remove());
+      if (!tasks.isEmpty() && System.nanoTime() - startNanos >= limitNanos) {
+        return;
+      }
     }
   }
 

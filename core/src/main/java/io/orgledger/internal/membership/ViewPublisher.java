@@ -95,8 +95,8 @@ final class ViewPublisher {
   }
 
   /**
-   * Like {@link #publish}, but leaves a new load class to its batch. When a large fleet's load rises,
-   * the messages of each member would otherwise cause one more view on every replica.
+   * Like {@link #publish}, but leaves a new load class to its batch. When a large fleet's load
+   * rises, the messages of each member would otherwise cause one more view on every replica.
    */
   void publishUnlessOnlyLoadClass(Member member) {
     Member published = members.get(member.logId());

@@ -1,5 +1,6 @@
 package io.orgledger.internal.network;
 
+import io.orgledger.internal.proto.MemberUpdates;
 import io.orgledger.internal.proto.PeerMessage;
 
 /**
@@ -11,9 +12,13 @@ public interface Network {
   /**
    * Returns whether {@code message} overtakes the queued work of its sender and its receiver. Pings
    * show that a replica is alive, and a whole group waits for the messages of a stream's writer.
+   * The news of a seal passes through several replicas, whose queues would add up.
    */
   static boolean isUrgent(PeerMessage message) {
-    return message.hasPing() || message.hasAck() || message.getOwnership().hasStream();
+    return message.hasPing()
+        || message.hasAck()
+        || (message.hasUpdates() && message.getUpdates().getKind() == MemberUpdates.Kind.GOSSIP)
+        || message.getOwnership().hasStream();
   }
 
   void setListener(Listener listener);

@@ -18,6 +18,7 @@ public final class Link {
   boolean mayHaveMessagesInFlight;
 
   long lastPingTick = NEVER;
+  long lastFailureTick = NEVER;
   public long lastAckTick = NEVER;
   long lastDirectAckTick = NEVER;
   public long lastNeighborPingTick = NEVER;

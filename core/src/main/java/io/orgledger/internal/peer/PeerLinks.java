@@ -260,7 +260,9 @@ public final class PeerLinks {
     }
     int spacingTicks =
         Math.min(2 * SLOW_INTERVAL_TICKS, table.getRing().size() / MEMBERS_PER_PROBE_TICK);
-    Predicate<Link> isDue = link -> clock.getTicksSince(link.lastPingTick) >= spacingTicks;
+    Predicate<Link> isDue =
+        link ->
+            clock.getTicksSince(Math.max(link.lastPingTick, link.lastFailureTick)) >= spacingTicks;
     List.copyOf(probedLinks).forEach(this::switchRouteIfDue);
     if (isProbingThrottled()) {
       for (Link link :
@@ -351,9 +353,8 @@ public final class PeerLinks {
       if (!isTarget && !link.relayAddress.equals(address)) {
         continue;
       }
-      boolean isInUse =
-          link.mayHaveMessagesInFlight
-              || clock.getTicksSince(link.lastPingTick) <= SLOW_INTERVAL_TICKS;
+      boolean isMonitored = clock.getTicksSince(link.lastPingTick) <= SLOW_INTERVAL_TICKS;
+      boolean isInUse = link.mayHaveMessagesInFlight || isMonitored;
       link.directRefused |= refused && isTarget;
       if (isTarget && link.isRelayed()) {
         // The direct path is known to be cut, and a ping through the relay tests the member.
@@ -364,10 +365,14 @@ public final class PeerLinks {
         continue;
       }
       probedLinks.add(link);
+      link.lastFailureTick = clock.getTick();
       if (refused && isTarget) {
         markRefused(link);
-      } else if (link.connectionFailureCount++ < MAX_IMMEDIATE_PING_COUNT) {
-        // Reconnecting at once tells a killed process, which refuses, from a lost connection.
+      } else if ((isMonitored || !isProbingThrottled())
+          && link.connectionFailureCount++ < MAX_IMMEDIATE_PING_COUNT) {
+        // Reconnecting at once tells a killed process, which refuses, from a lost connection. After
+        // a mass failure, connecting to all dead members would delay the seals of the monitored
+        // ones.
         pingRoutes(link, /* isNeighbor= */ false);
       }
     }

@@ -2,7 +2,10 @@ package io.orgledger.internal.peer;
 
 import io.orgledger.internal.base.Scheduler;
 
-/** Runs a task as a separate event, at once after a quiet period and in batches otherwise. */
+/**
+ * Runs a task as a separate event ahead of the queued ones, at once after a quiet period and in
+ * batches otherwise.
+ */
 public final class Throttle {
   private final Scheduler scheduler;
   private final long intervalNanos;
@@ -20,7 +23,7 @@ public final class Throttle {
   public void requestRun() {
     if (!scheduled) {
       scheduled = true;
-      scheduler.schedule(Math.max(0, nextRunNanos - scheduler.getNanos()), this::runTask);
+      scheduler.scheduleUrgently(Math.max(0, nextRunNanos - scheduler.getNanos()), this::runTask);
     }
   }
 

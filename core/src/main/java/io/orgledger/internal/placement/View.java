@@ -279,11 +279,11 @@ public final class View {
   private static Predicate<Member> createNewCandidateTest(View earlier) {
     Map<Long, Member> earlierCandidates = new HashMap<>();
     earlier.getCandidates().forEach(member -> earlierCandidates.put(member.logId(), member));
-    return        member -> {
-          Member previous = earlierCandidates.get(member.logId());
-          return previous == null
-              || !previous.name().equals(member.name())
-              || !previous.advertisement().hasSamePlacement(member.advertisement());
-        };
+    return member -> {
+      Member previous = earlierCandidates.get(member.logId());
+      return previous == null
+          || !previous.name().equals(member.name())
+          || !previous.advertisement().hasSamePlacement(member.advertisement());
+    };
   }
 }

@@ -73,7 +73,8 @@ public final class PeerOutbox {
     List.copyOf(lingeringDrafts.keySet()).forEach(this::endLinger);
   }
 
-  private void flushTurn() {
+  /** Sends the messages now that would leave after the queued events. */
+  public void flushTurn() {
     drafts.forEach((logId, draft) -> sender.accept(logId, draft.message.build()));
     drafts.clear();
   }

@@ -33,4 +33,17 @@ public record StoreRequest(Method method, String name, ObjectKind kind) {
         || (method == Method.GET
             && (kind == ObjectKind.PEER_KEY || kind == ObjectKind.ZONAL_MARKER));
   }
+
+  /**
+   * Returns whether this may be a step of a seal, a recovery or a takeover. Each of those makes
+   * several requests in sequence, so its results precede the queued events too, but not the urgent
+   * ones (journal/decisions/ownership/saturated-survivors.md).
+   */
+  public boolean isFailoverStep() {
+    return switch (kind) {
+      case ROOT, SLOT, HEAD -> method != Method.DELETE;
+      case RUN, CREATION_MARKER -> method == Method.GET;
+      case PAGE, ZONAL_MARKER, LOG_OTHER, PEER_KEY, PROBE, OTHER -> false;
+    };
+  }
 }

@@ -17,6 +17,7 @@ import io.orgledger.internal.log.LogImage.KeyListing;
 import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RecordQuery;
+import io.orgledger.internal.placement.TargetChanges;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.LogState;
@@ -53,10 +54,7 @@ final class LogRecovery {
   /** Each batch costs a packet for every successor, so it is as large as its records allow. */
   private static final long MAX_BATCH_BYTES = 8 << 20;
 
-  /**
-   * Bounds the length of one event. On a saturated replica each event waits for the whole backlog,
-   * and all successors wait with it, so a usual log must need few events.
-   */
+  /** Bounds the length of one event. */
   private static final int SLICE_KEY_COUNT = 1024;
 
   /** An entry with its key, and its nodes in a map and a set. */
@@ -107,7 +105,10 @@ final class LogRecovery {
   private boolean isAdmitted;
   private boolean isArchiveStarted;
   private boolean closed;
+
+  /** The view in which each outstanding offer's successor is the target of its key. */
   private View offeredView = View.EMPTY;
+
   private int overdueCount;
   private int initialRepeatCount;
   private long lastProgressNanos;
@@ -382,27 +383,33 @@ final class LogRecovery {
     int sliceSize = Math.min(items.size(), SLICE_KEY_COUNT);
     sliceHandler.accept(items.subList(0, sliceSize));
     if (sliceSize < items.size()) {
-      scheduler.execute(
-          () -> finishStepInSlices(items.subList(sliceSize, items.size()), sliceHandler));
+      scheduler.scheduleUrgently(
+          0, () -> finishStepInSlices(items.subList(sliceSize, items.size()), sliceHandler));
     } else {
       phase = Phase.OFFERING;
       onStepDone.run();
     }
   }
 
-  /** A key whose successor has changed waits again, since the new one needs its records. */
   private void repeatOffers() {
-    if (!placement.getView().equals(offeredView)) {
-      offeredView = placement.getView();
-      for (Entry entry : entriesByKey.values()) {
-        if (entry.isOutstanding()
-            && entry.successorLogId != placement.findTargetLogId(entry.keyHash)) {
-          retransmitter.stopRepeats(entry);
-          waitingEntries.add(entry);
-        }
+    requeueMovedKeys();
+    overdueCount = retransmitter.repeatOffers(entriesByKey.values());
+  }
+
+  /** A key whose successor has changed waits again, since the new one needs its records. */
+  private void requeueMovedKeys() {
+    View view = placement.getView();
+    if (view.equals(offeredView)) {
+      return;
+    }
+    TargetChanges changes = view.compareTargets(offeredView);
+    offeredView = view;
+    for (Entry entry : entriesByKey.values()) {
+      if (entry.isOutstanding() && changes.hasOtherTarget(entry.keyHash, entry.successorLogId)) {
+        retransmitter.stopRepeats(entry);
+        waitingEntries.add(entry);
       }
     }
-    overdueCount = retransmitter.repeatOffers(entriesByKey.values());
   }
 
   private List<Entry> selectBatch(int freeCount) {
@@ -466,6 +473,7 @@ final class LogRecovery {
   }
 
   private void sendOffer(Entry entry, @Nullable List<Delta> deltas) {
+    requeueMovedKeys();
     entry.successorLogId = placement.findTargetLogId(entry.keyHash);
     retransmitter.startRepeats(entry);
     sender.sendOffer(

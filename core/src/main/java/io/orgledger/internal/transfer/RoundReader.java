@@ -12,19 +12,19 @@ import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.log.RecordQuery;
 import io.orgledger.internal.membership.Membership;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * The store reads of a takeover: the key's head, and the log that the head names. Reading a log
- * depends on no peer, but the heap has room for the indexes of only a few. With more sealed logs
+ * depends on no peer, but the heap has room for the indexes of only a few. With more failed logs
  * than that, takeovers wait for the recoverers to send the records.
  */
 final class RoundReader {
@@ -97,10 +97,25 @@ final class RoundReader {
   }
 
   private boolean expectsOffers(long logId) {
-    Set<Long> sealedLogIds = membership.getView().getSealedLogIds();
-    return sealedLogIds.size() > maxDirectlyReadLogs
-        && sealedLogIds.contains(logId)
-        && !logReaders.hasImage(logId);
+    return membership.getView().getSealedLogIds().contains(logId) && exceedsLogLimit(logId);
+  }
+
+  /**
+   * Suspects count, since the seals of a mass failure arrive one by one. Each survivor would
+   * otherwise load the indexes of the first logs, for a few keys of each.
+   */
+  private boolean exceedsLogLimit(long logId) {
+    if (logReaders.hasImage(logId)) {
+      return false;
+    }
+    View view = membership.getView();
+    int freeCount = maxDirectlyReadLogs - view.getSealedLogIds().size();
+    return freeCount < 0
+        || view.getMembers().stream()
+            .filter(member -> member.isLive() && membership.isSuspected(member.logId()))
+            .skip(freeCount)
+            .findAny()
+            .isPresent();
   }
 
   /** Returns whether a takeover may read the log; {@code isOfferLate} if its wait has ended. */
@@ -114,7 +129,7 @@ final class RoundReader {
   }
 
   boolean mayPrefetchLog(long logId) {
-    return !expectsOffers(logId) && logReaders.countOtherLogs(logId) < maxDirectlyReadLogs;
+    return logReaders.countOtherLogs(logId) < maxDirectlyReadLogs && !exceedsLogLimit(logId);
   }
 
   /** Starts to load the indexes of {@code logId}, which a hint says that the head will name. */

@@ -279,9 +279,10 @@ public final class TransferCoordinator implements LocalKeys {
     scheduler.schedule(TICK_NANOS, this::runTick);
   }
 
-  /** The next step does not wait for a tick, which is late on a saturated replica. */
+  /** All successors wait for the offers, so neither they nor the next step wait for the queue. */
   private void onRecoveryStepDone() {
-    scheduler.execute(recoverer::updateRecoveries);
+    outbox.flushTurn();
+    scheduler.scheduleUrgently(0, recoverer::updateRecoveries);
   }
 
   private void onKeyGranted(String key) {

@@ -122,6 +122,28 @@ class EventLoopTest {
   }
 
   @Test
+  void runsFirstTasksBeforeEarlierOnesForHalfOfEachSlice() throws Exception {
+    List<String> events = new ArrayList<>();
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.execute(() -> events.add("task"));
+          loop.executeFirst(
+              () -> {
+                events.add("first");
+                long startNanos = System.nanoTime();
+                while (System.nanoTime() - startNanos < EventLoop.SLICE_NANOS / 2) {
+                  Thread.onSpinWait();
+                }
+              });
+          loop.executeFirst(() -> events.add("second"));
+          loop.executeFirst(() -> result.complete(events));
+        });
+
+    assertThat(result.get()).containsExactly("first", "task", "second");
+  }
+
+  @Test
   void runsNetworkTaskAtOnceOnlyOnTheNetworkThread() throws Exception {
     CompletableFuture<Boolean> ranAtOnce = new CompletableFuture<>();
     CompletableFuture<Boolean> ranOnProtocolThread = new CompletableFuture<>();

@@ -66,7 +66,7 @@ final class StoreCall<T> {
             world.traceEvent(() -> describeRequest() + " answered: " + describeResult(result));
             client.receiveInput(
                 client.getCosts().storeRequestNanos() / 2,
-                /* urgent= */ false,
+                request.overtakesQueuedTasks(),
                 () -> callback.accept(result));
           }
         });

@@ -23,6 +23,14 @@ public record StoreRequest(String clientAddress, Method method, String name, Byt
     return method == Method.GET && name.startsWith(namePrefix);
   }
 
+  /** Returns whether the response overtakes the client's queued tasks, as in production. */
+  boolean overtakesQueuedTasks() {
+    var request =
+        io.orgledger.internal.store.StoreRequest.of(
+            io.orgledger.internal.store.StoreRequest.Method.valueOf(method.name()), name);
+    return request.hasUrgentCallback() || request.isFailoverStep();
+  }
+
   @Override
   public String toString() {
     return clientAddress + " " + method + " " + name;

@@ -1,11 +1,15 @@
 package io.orgledger.testkit.simulation.deploy;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.WriterFault;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +34,7 @@ class WriterChoiceFleetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CRASH, 170, 4", "DRAIN, 130, 3", "PAUSE, 250, 25", "PARTITION, 250, 25"})
+  @CsvSource({"CRASH, 170, 4", "PAUSE, 250, 25", "PARTITION, 250, 25"})
   void boundsDelayOfOtherReplicasWhenWriterIsLost(
       WriterFault fault, int maxP99Millis, int maxRootsPerReplica) {
     FleetSimulation simulation = startFleet(/* replicaCount= */ 8, /* writesPerSecond= */ 200);
@@ -44,6 +48,33 @@ class WriterChoiceFleetTest {
         .isLessThanOrEqualTo(maxRootsPerReplica);
     simulation.finish();
     assertThat(phase.writes().getOtherKeyWrites().getPercentileMillis(99)).isLessThan(maxP99Millis);
+  }
+
+  /**
+   * A move takes two roots. The 3 s also have up to two periodic ones, or seven for the log of the
+   * new writer.
+   */
+  @Test
+  void movesGroupOfDrainingWriterWithoutFallback() {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 8, /* writesPerSecond= */ 200);
+    simulation.runSteadyLoad(Duration.ofSeconds(3));
+    Map<SimulatedReplica, Long> startRootCounts =
+        simulation.getLiveReplicas().stream()
+            .collect(toMap(replica -> replica, replica -> replica.getMetric(ROOT_COUNT)));
+    long startFallbackCount = simulation.sumMetric("stream_fallbacks_total");
+
+    Phase phase = simulation.runWriterFault(WriterFault.DRAIN);
+
+    List<Long> rootCounts =
+        startRootCounts.entrySet().stream()
+            .map(entry -> entry.getKey().getMetric(ROOT_COUNT) - entry.getValue())
+            .sorted()
+            .toList();
+    assertThat(rootCounts.subList(0, 7)).allMatch(count -> count <= 2 + 2);
+    assertThat(rootCounts.get(7)).isLessThanOrEqualTo(2 + 7);
+    assertThat(simulation.sumMetric("stream_fallbacks_total")).isEqualTo(startFallbackCount);
+    simulation.finish();
+    assertThat(phase.writes().getOtherKeyWrites().getPercentileMillis(99)).isLessThan(130);
   }
 
   /** With full roots that are not hedged, the mean is about 120 ms. */
