@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -156,6 +157,7 @@ class StandbyCommandsTest {
     assertThat(standby.postEvent("acme", "lost", 2, timestamp)).isEqualTo("saved");
     assertThat(createInvoice(standby, "march")).isGreaterThan(lostNumber);
     waitUntil(() -> charges.containsValue("march"));
+    assertThat(editJobInPause(standby)).isEqualTo("completed");
 
     primary.emulator.createAdminClient().clearFaults();
     waitUntil(
@@ -205,6 +207,27 @@ class StandbyCommandsTest {
     assertThat(Bucket.readRecord(primary.getLocation()).getStandbysList()).isEmpty();
     assertThat(runReplicate().err()).contains("was detached");
     assertThat(standby.runCommand("promote").err()).contains("was detached");
+  }
+
+  /**
+   * Moves a due run, which after the import of an export could repeat a charge. Returns the job's
+   * final status.
+   */
+  private String editJobInPause(TestDeployment deployment) throws Exception {
+    String path = "/v1/orgs/edited/jobs/fee";
+    deployment.sendRequest("POST", "/v1/orgs/edited/pause", "");
+    for (int minutes : List.of(60, -20, -10)) {
+      deployment.requestJson(
+          "PUT",
+          path,
+          "edit" + minutes,
+          "{'run_at':'%s','action':{'type':'invoice','currency':'USD','collect':false,'lines':[{'description':'fee','amount':1}]}}"
+              .formatted(timestamp.plus(Duration.ofMinutes(minutes))));
+    }
+    deployment.sendRequest("POST", "/v1/orgs/edited/resume", "");
+    Callable<String> status = () -> deployment.requestJson("GET", path, "").path("status").asText();
+    waitUntil(() -> !List.of("scheduled", "overdue").contains(status.call()));
+    return status.call();
   }
 
   private CommandResult runReplicate(String... flags) {

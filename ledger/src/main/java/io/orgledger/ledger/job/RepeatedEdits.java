@@ -21,7 +21,10 @@ final class RepeatedEdits {
   /** Adds the schedule of {@code edited} to its runs that were not due in the export's job. */
   static void recordEdit(Transaction transaction, Job previous, Job.Builder edited) {
     Instant restoreTime = transaction.findLossyRestoreTime();
+    // A promotion loses no write that was charged, so only the import of an export can hide a
+    // charge.
     if (restoreTime == null
+        || !transaction.isRestored()
         || !transaction.isPaused()
         || previous.getLastRunAtMillis() > restoreTime.toEpochMilli()
         || transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL) {
