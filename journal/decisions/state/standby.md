@@ -80,6 +80,8 @@ With the load kept, seeds 1013 and 1183 of 200 did not complete their erasures i
 | Each page cancelled the key's merges of request ids, and each window waited for all of them. A process continued a window that another had applied | A round outlasts its task while merges run, and an applied window is abandoned | In 1013, the applied time reaches 163 s in place of 50 s |
 | A checkpoint wrote one page of ids at a time. With 4 ids in a page, one checkpoint of the primary took over 100 s | It writes up to 16 pages or 4 MiB at once, which is two pages of the production size | 1013 passes |
 
+After a lossy promotion, `RepeatedEdits` took every edit in a pause for one that a restore repeats, and failed the job's run. It guards against a charge that the restored cluster lacks, which rule 57 excludes, so it now applies only after an import.
+
 ## Open
 
 - A head write is missed if its log was sealed before it knew of the standby, its put lands after the key's first copy, and the key has no holder from the seal until the promotion. The ended round's custodian offers the key, so no replica may be able to take it in all that time. A read of the root after each such put would close this, and cost every takeover's first write a round trip.

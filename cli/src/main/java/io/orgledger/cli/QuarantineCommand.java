@@ -4,6 +4,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Quarantine;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.server.json.ClusterJson;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -134,10 +135,15 @@ final class QuarantineCommand implements Callable<Integer> {
    * The bucket does not record the operations of an embedding application, so any name is valid.
    */
   private void warnIfUnknown() {
-    Application ledger = Ledger.newApplication();
+    Application ledger =
+        Application.newBuilder()
+            .addAll(Ledger.newApplication())
+            .addAll(Transfers.newApplication())
+            .build();
     Set<String> names = new TreeSet<>();
     ledger.getCommands().forEach(command -> names.add(command.getName()));
     ledger.getCommands().forEach(command -> names.addAll(command.getAliases()));
+    ledger.getMessages().forEach(message -> names.add(message.command().getName()));
     ledger.getQueries().forEach(query -> names.add(query.getName()));
     ledger.getOutboxes().forEach(binding -> names.add("outbox:" + binding.outbox().name()));
     if (!names.contains(operation)) {

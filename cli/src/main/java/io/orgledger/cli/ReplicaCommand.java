@@ -8,6 +8,7 @@ import io.orgledger.api.ReplicaBuilder;
 import io.orgledger.cli.warmup.WarmUp;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import io.orgledger.server.LedgerServer;
 import io.orgledger.server.ServerSettings;
@@ -83,6 +84,16 @@ final class ReplicaCommand implements Callable<Integer> {
       description = "Append each second's CPU time, and the stages of its slow and typical writes.")
   @Nullable Path timingLogFile;
 
+  // Off by default, because from the first such replica on, each export reads all keys three times
+  // and
+  // cannot be partitioned. Turn it on to move amounts between organizations
+  // (journal/decisions/state/messages.md).
+  @Option(
+      names = "--transfers",
+      description =
+          "Serve POST /v1/transfers. Give it to every replica. Exports then suspend transfers, and refuse --partition.")
+  boolean hasTransfers;
+
   @Spec CommandSpec spec;
 
   /** Completes on a signal, and fails when the replica stops by itself. */
@@ -100,6 +111,9 @@ final class ReplicaCommand implements Callable<Integer> {
       }
       serverSettings = options.getServerSettings();
       ReplicaBuilder builder = options.newReplicaBuilder().setStore(store.getLocation());
+      if (hasTransfers) {
+        builder.addApplication(Transfers.newApplication());
+      }
       webhooks = webhookUrl == null ? null : new WebhookSender(webhookUrl, webhookSecrets);
       replica =
           builder

@@ -3,11 +3,12 @@ package io.orgledger.api;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The commands, queries and outboxes that a replica can run. Immutable. */
+/** The commands, queries, outboxes and messages that a replica can run. Immutable. */
 public final class Application {
   private final List<Command<?, ?>> commands;
   private final List<Query<?, ?>> queries;
   private final List<OutboxBinding<?, ?>> outboxes;
+  private final List<MessageBinding<?>> messages;
 
   /**
    * An outbox with its handler.
@@ -19,10 +20,20 @@ public final class Application {
    */
   public record OutboxBinding<M, A>(Outbox<M, A> outbox, Outbox.Handler<M, A> handler) {}
 
+  /**
+   * The command of a message with its completion.
+   *
+   * @param command runs on the receiver
+   * @param completion runs on the sender
+   * @param <I> the input type
+   */
+  public record MessageBinding<I>(Command<I, ?> command, MessageCompletion<I> completion) {}
+
   private Application(Builder builder) {
     commands = List.copyOf(builder.commands);
     queries = List.copyOf(builder.queries);
     outboxes = List.copyOf(builder.outboxes);
+    messages = List.copyOf(builder.messages);
   }
 
   /** Returns an empty builder. */
@@ -45,14 +56,23 @@ public final class Application {
     return outboxes;
   }
 
+  /** Returns the messages, in the order of registration. */
+  public List<MessageBinding<?>> getMessages() {
+    return messages;
+  }
+
   /**
    * Collects definitions. Each method throws {@link IllegalArgumentException} if the name is
    * reserved, or if the same name and version is already registered. Not thread-safe.
    */
   public static final class Builder {
+    private static final String MESSAGE_OUTBOX_NAME = "orgledger.messages";
+
     private final List<Command<?, ?>> commands = new ArrayList<>();
     private final List<Query<?, ?>> queries = new ArrayList<>();
     private final List<OutboxBinding<?, ?>> outboxes = new ArrayList<>();
+
+    private final List<MessageBinding<?>> messages = new ArrayList<>();
 
     private Builder() {}
 
@@ -83,11 +103,21 @@ public final class Application {
       return addBinding(new OutboxBinding<>(outbox, handler));
     }
 
+    /**
+     * Registers a command for {@link Transaction#send}, but not for requests. Several versions may
+     * share a name. From then on, exports treat the cluster as one with an {@linkplain
+     * Outbox#withExternalReceiver internal outbox}.
+     */
+    public <I> Builder addMessage(Command<I, ?> command, MessageCompletion<I> completion) {
+      return addMessageBinding(new MessageBinding<>(command, completion));
+    }
+
     /** Registers everything in {@code application}. */
     public Builder addAll(Application application) {
       application.commands.forEach(this::addCommand);
       application.queries.forEach(this::addQuery);
       application.outboxes.forEach(this::addBinding);
+      application.messages.forEach(this::addMessageBinding);
       return this;
     }
 
@@ -96,8 +126,17 @@ public final class Application {
       return new Application(this);
     }
 
+    private Builder addMessageBinding(MessageBinding<?> binding) {
+      checkUnregistered(messages.stream().map(MessageBinding::command).toList(), binding.command());
+      messages.add(binding);
+      return this;
+    }
+
     private Builder addBinding(OutboxBinding<?, ?> binding) {
       String name = binding.outbox().name();
+      if (name.equals(MESSAGE_OUTBOX_NAME)) {
+        throw new IllegalArgumentException("name " + name + " is reserved");
+      }
       int version = binding.outbox().version();
       for (OutboxBinding<?, ?> other : outboxes) {
         if (other.outbox().name().equals(name) && other.outbox().version() == version) {

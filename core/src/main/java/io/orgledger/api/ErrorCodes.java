@@ -91,6 +91,12 @@ public final class ErrorCodes {
   /** Unavailable: a restore of the key is about to be applied. Retry. */
   public static final String RESTORING = "restoring";
 
+  /**
+   * Rejected: an erasure or a restore would separate the two sides of a {@linkplain
+   * Transaction#send message}.
+   */
+  public static final String MESSAGE_CONFLICT = "message_conflict";
+
   private ErrorCodes() {}
 
   /**

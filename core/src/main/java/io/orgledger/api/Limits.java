@@ -29,5 +29,8 @@ public final class Limits {
   /** Estimated size of all entries of one key. Writes that do not grow the state stay possible. */
   public static final long MAX_STATE_BYTES = 256L << 20;
 
+  /** The keys from which one key ever receives messages. It rejects those of further senders. */
+  public static final int MAX_SENDER_COUNT = 100_000;
+
   private Limits() {}
 }

@@ -169,6 +169,12 @@ public final class ReplicaBuilder {
     return this;
   }
 
+  /** See {@link Application.Builder#addMessage}. */
+  public <I> ReplicaBuilder addMessage(Command<I, ?> command, MessageCompletion<I> completion) {
+    application.addMessage(command, completion);
+    return this;
+  }
+
   /** Registers all commands, queries and outboxes of {@code definitions}. */
   public ReplicaBuilder addApplication(Application definitions) {
     application.addAll(definitions);

@@ -111,6 +111,15 @@ public interface StateView {
    */
   List<OutboxEntry> listOutboxEntries(NameRange range, int limit);
 
+  /**
+   * Returns the attempts of the {@linkplain Transaction#send message} {@code id}, or null once it
+   * is completed.
+   */
+  default @Nullable OutboxEntry findPendingMessage(String id) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return null;
+  }
+
   /** Returns whether the key's timers and outbox entries are paused. */
   boolean isPaused();
 

@@ -53,6 +53,12 @@ public interface Transaction extends StateView {
    * key keeps its round, version and request ids, and the ledger's next invoice number and erasure
    * count. The holder then deletes every copy from the bucket, which involves all replicas; {@link
    * #findErasure} shows when it has finished.
+   *
+   * <p>A key that has received messages also keeps their receipts, which takes time for each
+   * sender.
+   *
+   * @throws RejectedException with {@link ErrorCodes#MESSAGE_CONFLICT} while a message of this key
+   *     is pending, as does {@link #clear}
    */
   default void clearKey() {
     // Only implementations outside this library, such as test doubles, use this body.
@@ -131,6 +137,25 @@ public interface Transaction extends StateView {
   default int getFeatureLevel() {
     // Only implementations outside this library, such as test doubles, use this body.
     return Cluster.LATEST_FEATURE_LEVEL;
+  }
+
+  /**
+   * Sends a message: once this write is saved, {@code command} runs on {@code key} exactly once,
+   * and then its {@link MessageCompletion} on this key. Messages are not ordered, and wait while
+   * this key is paused or an export runs. Register the command with {@link
+   * Application.Builder#addMessage}.
+   *
+   * <p>A {@link RejectedException} of the command is final. After any other failure the message
+   * stays pending, and is tried again without a time limit. Neither key can be restored to a
+   * version before its part of a message.
+   *
+   * @return the id for {@link #findPendingMessage}
+   * @throws RejectedException with {@link ErrorCodes#INVALID} for a malformed {@code key}, or below
+   *     feature level 3
+   */
+  default <I> String send(String key, Command<I, ?> command, I input) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    throw new UnsupportedOperationException("send");
   }
 
   /**

@@ -75,6 +75,7 @@ class OperationsApiTest {
             ErrorCodes.RESULT_NOT_STORED,
             ErrorCodes.STORE_READ_FAILED,
             ErrorCodes.HISTORY_UNAVAILABLE,
+            ErrorCodes.MESSAGE_CONFLICT,
             ErrorCodes.STALE_PLAN));
     // An unavailable event has the code of its cause.
     expectedCodes.remove(ErrorCodes.UNAVAILABLE);

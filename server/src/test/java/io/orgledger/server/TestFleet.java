@@ -3,6 +3,7 @@ package io.orgledger.server;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.Ledger;
+import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.server.webhook.WebhookSender;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,7 +54,11 @@ final class TestFleet implements BeforeAllCallback, AfterAllCallback {
   /** Starts a replica whose client has the next index. */
   ApiClient addReplica() {
     Replica replica =
-        cluster.addReplica(builder -> builder.addApplication(Ledger.newApplication(sender)));
+        cluster.addReplica(
+            builder ->
+                builder
+                    .addApplication(Ledger.newApplication(sender))
+                    .addApplication(Transfers.newApplication()));
     ServerSettings settings = new ServerSettings(FREE_PORT, null, adminToken, null, null, 2);
     servers.add(LedgerServer.start(replica, settings));
     return getClient(servers.size() - 1);

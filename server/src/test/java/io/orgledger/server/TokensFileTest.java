@@ -96,6 +96,24 @@ class TokensFileTest {
         .isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"t/1,other,403,start with", "other,t/1,403,start with", "t/1,t/2,503,--transfers"})
+  void permitsTransferOnlyWithinPrefix(
+      String fromOrg, String toOrg, int expectedStatus, String expectedDetail) throws IOException {
+    startServer("{'token':'" + FIRST + "','scope':'write','org_prefix':'t/'}");
+
+    assertThat(
+            sendRequest(
+                    FIRST,
+                    "POST",
+                    "/v1/transfers",
+                    TransfersApiTest.formatTransfer(fromOrg, toOrg, "1"))
+                .expectStatus(expectedStatus)
+                .get("detail")
+                .asText())
+        .contains(expectedDetail);
+  }
+
   @Test
   void rotatesTokenWithoutARefusal() throws IOException {
     startServer(formatEntry(FIRST, "read"));

@@ -78,8 +78,9 @@ final class ApplicationCheck {
           record.clearCommandNamespaces().addAllCommandNamespaces(namespaces);
           recorded.addAll(names);
           record.clearCommandNames().addAllCommandNames(recorded);
-          if (application.getOutboxes().stream()
-              .anyMatch(binding -> !binding.outbox().hasExternalReceiver())) {
+          if (!application.getMessages().isEmpty()
+              || application.getOutboxes().stream()
+                  .anyMatch(binding -> !binding.outbox().hasExternalReceiver())) {
             record.setHasInternalOutboxes(true);
           }
         });

@@ -17,7 +17,9 @@ import io.orgledger.internal.quarantine.QuarantineTable;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.time.TimeInterval;
 import io.orgledger.internal.time.TimeSource;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -63,17 +65,24 @@ public final class ApplicationRunner implements OperationRunner {
             new CatchUpLimiter(scheduler, timeSource::getStoreMillis, application.getCommands()),
             unsupportedWork,
             metrics);
-    var outboxes =
-        new OutboxTransitions(application.getOutboxes(), interceptor, unsupportedWork, metrics);
+    var messages = new MessageTransitions(application.getMessages(), scheduler, interceptor);
+    List<Application.OutboxBinding<?, ?>> bindings = new ArrayList<>(application.getOutboxes());
+    if (!application.getMessages().isEmpty()) {
+      bindings.add(messages.getOutboxBinding());
+      addCommand(commands, messages.receiveCommand);
+    }
+    var outboxes = new OutboxTransitions(bindings, interceptor, unsupportedWork, metrics);
     Map<String, OutboxDispatcher.Lane> lanes = new LinkedHashMap<>();
-    for (var binding : application.getOutboxes()) {
+    for (var binding : bindings) {
       lanes.computeIfAbsent(
           binding.outbox().name(),
           name -> {
             var account = memory.getAccount("outbox_" + name, MemoryBudget.Priority.BACKGROUND);
             return new OutboxDispatcher.Lane(
                 new DeliveryPermits(scheduler, account, settings.maxConcurrentDeliveries()),
-                handlerExecutors.get());
+                name.equals(MessageTable.OUTBOX_NAME)
+                    ? scheduler::execute
+                    : handlerExecutors.get());
           });
     }
     dispatcher =
@@ -104,6 +113,7 @@ public final class ApplicationRunner implements OperationRunner {
             new TimerSelector(commands),
             timers,
             outboxes,
+            messages,
             dispatcher);
   }
 

@@ -15,7 +15,13 @@ public final class CausalFloor {
   /** 0 until an internal attempt has started in a cluster with a standby. */
   private final AtomicLong time = new AtomicLong();
 
-  void addCause(long causeTime) {
+  /** Raises the floor to {@code causeTime}, and returns a submitter that applies it. */
+  Submitter orderWritesAfter(long causeTime, Submitter submitter) {
+    addCause(causeTime);
+    return (request, timeoutNanos, callback) -> submit(submitter, request, timeoutNanos, callback);
+  }
+
+  private void addCause(long causeTime) {
     if (causeTime > time.get()) {
       time.accumulateAndGet(causeTime, Math::max);
     }

@@ -23,6 +23,7 @@ final class DueWorkRunner {
   private final TimerSelector selector;
   private final TimerRunner timers;
   private final OutboxTransitions outboxes;
+  private final MessageTransitions messages;
   private final OutboxDispatcher dispatcher;
   private final StandbyBarrier standbyBarrier;
 
@@ -33,7 +34,9 @@ final class DueWorkRunner {
       TimerSelector selector,
       TimerRunner timers,
       OutboxTransitions outboxes,
+      MessageTransitions messages,
       OutboxDispatcher dispatcher) {
+    this.messages = messages;
     this.scheduler = scheduler;
     this.timeSource = timeSource;
     this.cluster = cluster;
@@ -130,21 +133,30 @@ final class DueWorkRunner {
       StoredOutboxEntry entry,
       long round,
       Submitter submitter) {
+    boolean isMessage = entry.getOutbox().equals(MessageTable.OUTBOX_NAME);
+    // Before the write, after which no read may miss a page.
+    long firstPendingSequence =
+        isMessage
+            ? MessageTable.findFirstPendingSequence(transaction, ScheduledItems.toLocalId(id))
+            : 0;
     OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, id, entry, round);
     if (attempt == null) {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;
     }
+    if (isMessage) {
+      Submitter ordered = new CausalFloor().orderWritesAfter(state.getChangeTime(), submitter);
+      return dispatcher.reserve(
+          attempt.withDirectHandler(
+              messages.createHandler(attempt.key(), firstPendingSequence, ordered)),
+          ordered);
+    }
     if (attempt.binding().outbox().hasExternalReceiver()
         || cluster.clusterRecord().get().getStandbysCount() == 0) {
       return dispatcher.reserve(attempt, submitter);
     }
-    CausalFloor floor = cluster.causalFloor();
-    floor.addCause(state.getChangeTime());
     return dispatcher.reserve(
-        attempt,
-        (report, timeoutNanos, callback) ->
-            floor.submit(submitter, report, timeoutNanos, callback));
+        attempt, cluster.causalFloor().orderWritesAfter(state.getChangeTime(), submitter));
   }
 
   private static Completed createSavedOutcome(

@@ -19,13 +19,23 @@ final class NamespaceCleaner {
   /** Each entry pins its page, and leaves a tombstone of about 200 bytes in the heap. */
   private static final int MAX_ENTRY_COUNT = 100_000;
 
+  private static final String MESSAGE_PREFIX = StoredNames.getEntryPrefix(StoredNames.MESSAGES);
+
+  /** The stored names of all namespaces but that of messages, which an erasure keeps. */
+  private static final List<NameRange> NAMESPACE_RANGES =
+      List.of(
+          NameRange.ofPrefix(StoredNames.LEDGER_PREFIX),
+          new NameRange(StoredNames.NAMESPACE_PREFIX, MESSAGE_PREFIX),
+          new NameRange(
+              StoredNames.getPrefixEnd(MESSAGE_PREFIX),
+              StoredNames.getPrefixEnd(StoredNames.NAMESPACE_PREFIX)));
+
   private NamespaceCleaner() {}
 
   /** Returns whether the key has anything that is not the application's. */
   static boolean hasNamespaces(EntryTable entries) {
-    for (String prefix : List.of(StoredNames.LEDGER_PREFIX, StoredNames.NAMESPACE_PREFIX)) {
-      String end = StoredNames.getPrefixEnd(prefix);
-      if (!entries.overlay.scan(prefix, end, Direction.ASCENDING, 1).isEmpty()) {
+    for (NameRange range : NAMESPACE_RANGES) {
+      if (!entries.overlay.scan(range.from(), range.to(), Direction.ASCENDING, 1).isEmpty()) {
         return true;
       }
     }

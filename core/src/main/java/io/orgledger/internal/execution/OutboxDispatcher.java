@@ -286,6 +286,15 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         return;
       }
       isHandlerCalled = true;
+      OutboxTransitions.DirectHandler directHandler = attempt.directHandler();
+      if (directHandler != null) {
+        // A separate event, because the engine is in the middle of answering.
+        directHandler.deliver(
+            attempt.message(),
+            answer -> scheduler.execute(() -> finish(answer, "")),
+            error -> scheduler.execute(() -> finish(null, error)));
+        return;
+      }
       binding
           .handler()
           .deliver(delivery)

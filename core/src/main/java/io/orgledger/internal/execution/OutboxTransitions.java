@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,14 +61,28 @@ final class OutboxTransitions {
   private final UnsupportedWork unsupportedWork;
   private final Metrics.Counter parkedCount;
 
-  /** A delivery that may start once the write that counted it is saved. */
+  /** Performs one attempt on the protocol thread, and runs one of its callbacks there. */
+  interface DirectHandler {
+    void deliver(ByteString message, Consumer<ByteString> onAnswer, Consumer<String> onError);
+  }
+
+  /**
+   * A delivery that may start once the write that counted it is saved.
+   *
+   * @param directHandler replaces the handler of {@code binding}, unless it is null
+   */
   record Attempt(
       OutboxBinding<?, ?> binding,
       String key,
       long round,
       String id,
       StoredOutboxEntry entry,
-      ByteString message) {}
+      ByteString message,
+      @Nullable DirectHandler directHandler) {
+    Attempt withDirectHandler(DirectHandler handler) {
+      return new Attempt(binding, key, round, id, entry, message, handler);
+    }
+  }
 
   private record OutboxVersion(String name, int version) {
     OutboxVersion(StoredOutboxEntry entry) {
@@ -157,7 +172,14 @@ final class OutboxTransitions {
     ByteString message = Payloads.readMessage(transaction.overlay, id, stored);
     transaction.recordDelivery(binding.outbox());
     applyEntry(transaction, id, entry);
-    return new Attempt(binding, transaction.getKey(), round, id, entry.build(), message);
+    return new Attempt(
+        binding,
+        transaction.getKey(),
+        round,
+        id,
+        entry.build(),
+        message,
+        /* directHandler= */ null);
   }
 
   /** Returns the registered definition of the outbox of {@code entry}, or null. */

@@ -33,6 +33,7 @@ public final class Restores {
 
   /** Compares two views of one key. May miss a page. */
   public static RestorePlan planRestore(StateReader current, PastView past, long round) {
+    MessageTable.checkRestore(current, past.getVersion());
     Set<String> names = new LinkedHashSet<>();
     Set<String> timerIds = new LinkedHashSet<>();
     List<String> storedNames = List.copyOf(past.past.values.keySet());

@@ -215,6 +215,11 @@ public class StateReader implements StateView {
   }
 
   @Override
+  public @Nullable OutboxEntry findPendingMessage(String id) {
+    return callInNamespace(StoredNames.MESSAGES, () -> findOutboxEntry(id));
+  }
+
+  @Override
   public boolean isPaused() {
     return overlay.get(StoredNames.PAUSED) != null;
   }

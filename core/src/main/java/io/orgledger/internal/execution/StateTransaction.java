@@ -22,6 +22,7 @@ import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.proto.StoredMessage;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
 import io.orgledger.internal.state.CapturedChange;
@@ -106,6 +107,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void clear() {
+    MessageTable.checkNonePending(this);
     if (namespace == null && !NamespaceCleaner.hasNamespaces(entries)) {
       clearKey();
     } else {
@@ -115,6 +117,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void clearKey() {
+    MessageTable.checkNonePending(this);
     // The erasure stores its time.
     readTimeMillis();
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
@@ -122,7 +125,9 @@ class StateTransaction extends StateReader implements Transaction {
     ByteString deliveryVersion = overlay.get(StoredNames.DELIVERY_VERSION);
     boolean hasRestorePause = StoredNames.RESTORE_PAUSE.equals(overlay.get(StoredNames.PAUSED));
     LedgerCounters counters = LedgerCounters.findCounters(this);
+    List<EntryTable.Row> messageRows = MessageTable.listRows(this);
     overlay.clear();
+    messageRows.forEach(row -> overlay.set(row.storedName(), row.value()));
     if (hasRestorePause) {
       overlay.set(StoredNames.PAUSED, StoredNames.RESTORE_PAUSE);
     }
@@ -220,25 +225,41 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   @Override
+  public <I> String send(String key, Command<I, ?> command, I input) {
+    if (!featureLevel.isAtLeast(FeatureLevel.LEVEL_3)) {
+      throw new RejectedException(
+          ErrorCodes.INVALID, "messages need feature level 3, got " + getFeatureLevel());
+    }
+    StoredMessage.Builder message =
+        StoredMessage.newBuilder()
+            .setReceiverKey(MessageTable.checkReceiver(key))
+            .setCommand(command.getName())
+            .setCommandVersion(command.getVersion())
+            .setInput(ByteString.copyFrom(command.getInputCodec().encode(input)))
+            .setSequence(MessageTable.takeSequence(this));
+    String id = MessageTable.formatId(key, message.getSequence());
+    runInNamespace(
+        StoredNames.MESSAGES,
+        () ->
+            enqueue(MessageTable.OUTBOX_NAME, /* version= */ 1, id, message.build().toByteArray()));
+    return id;
+  }
+
+  @Override
   public <M> boolean enqueue(Outbox<M, ?> outbox, String id, M message) {
     if (!findOutboxItems(outbox, id).isEmpty()) {
       return false;
     }
-    byte[] encoded = outbox.messageCodec().encode(message);
+    enqueue(outbox.name(), outbox.version(), id, outbox.messageCodec().encode(message));
+    return true;
+  }
+
+  private void enqueue(String outboxName, int version, String id, byte[] encoded) {
     Instant now = getTime();
     var entry =
         new OutboxEntry(
-            OUTBOX.toStoredId(namespace, id),
-            outbox.name(),
-            outbox.version(),
-            encoded,
-            now,
-            0,
-            null,
-            now,
-            "");
+            OUTBOX.toStoredId(namespace, id), outboxName, version, encoded, now, 0, null, now, "");
     putOutboxEntry(entry, DueRecords.toQueueMillis(nowMillis));
-    return true;
   }
 
   @Override

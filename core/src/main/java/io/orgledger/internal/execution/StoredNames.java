@@ -54,6 +54,7 @@ final class StoredNames {
   static final String TIMER_PREFIX = "\0t";
 
   static final Namespace LEDGER = new Namespace("ledger");
+  static final Namespace MESSAGES = new Namespace("orgledger.messages");
 
   /** Short, because the name of a meter goes to the log with every event. */
   static final String LEDGER_PREFIX = "\0l";

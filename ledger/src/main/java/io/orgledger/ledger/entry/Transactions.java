@@ -256,7 +256,7 @@ public final class Transactions {
             json -> JsonFingerprint.findFingerprint("value", json, expected.valueCount())));
   }
 
-  private static String applyAddition(Transaction transaction, String name, Addition addition) {
+  static String applyAddition(Transaction transaction, String name, Addition addition) {
     ApplicationEntry entry = Entries.findEntry(transaction, name);
     BigDecimal current = entry == null ? BigDecimal.ZERO : findDecimal(entry.getValueJson());
     if (current == null) {

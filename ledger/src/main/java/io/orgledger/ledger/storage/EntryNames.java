@@ -21,6 +21,9 @@ public final class EntryNames {
   /** Counter: how often the organization was erased. {@code clearKey} increments it. */
   public static final String ERASURE_COUNT = "E";
 
+  /** Counter: the number of the newest transfer. */
+  public static final String LAST_TRANSFER_NUMBER = "T";
+
   /** Followed by the meter. The value is its {@code ReturnedUsage}. */
   public static final String RETURNED_USAGE_PREFIX = "r";
 
@@ -50,6 +53,7 @@ public final class EntryNames {
 
   private static final String INVOICE_ID_PREFIX = "n";
   private static final String JOB_ACTION_PREFIX = "s";
+  private static final String TRANSFER_PREFIX = "t";
   private static final String CLAIM_PREFIX = "oc";
   private static final String PERIOD_ID_PREFIX = "oi";
   private static final String MATCHED_RUN_COUNT_PREFIX = "or";
@@ -149,6 +153,10 @@ public final class EntryNames {
   /** Names the action of an earlier definition of a job; see {@code JobActionStore}. */
   public static String ofJobAction(String id, long number) {
     return JOB_ACTION_PREFIX + HEX.toHexDigits(number) + id;
+  }
+
+  public static String ofTransfer(long number) {
+    return TRANSFER_PREFIX + HEX.toHexDigits(number);
   }
 
   public static String ofJob(String id) {

@@ -42,6 +42,7 @@ public final class Endpoints {
       new InvoiceEndpoints(owner).addRoutes(router);
       new JobEndpoints(owner).addRoutes(router);
       new EntryEndpoints(owner).addRoutes(router);
+      new TransferEndpoints(replica, owner).addRoutes(router);
       new HistoryEndpoints(replica).addRoutes(router);
       new OrganizationEndpoints(owner).addRoutes(router);
       // Replicas of 0.2.0 have only the ledger's query.

@@ -74,7 +74,9 @@ final class OwnerCalls {
     exchange.awaitResult(
         pendingResult,
         result -> {
-          Outcome outcome = new Outcome(exchange, result.round(), result.version());
+          Outcome outcome =
+              new Outcome(
+                  exchange, exchange.getPathParameter("org"), result.round(), result.version());
           switch (result.status()) {
             case OK -> outcome.sendValue(200, result.requireValue(), putMembers);
             case REJECTED -> outcome.sendRejection(result.errorCode(), result.errorMessage());
@@ -90,28 +92,35 @@ final class OwnerCalls {
       I input,
       int successStatus,
       BiConsumer<JsonWriter, R> putMembers) {
-    Write<R> write =
-        Write.of(exchange.getPathParameter("org"), getRequestId(exchange), command, input);
+    Write<R> write = createWrite(exchange, exchange.getPathParameter("org"), command, input);
     getDotSegments()
         .checkOrg(
             exchange,
             () ->
                 sendWriteResult(
                     exchange,
+                    write.key(),
                     replica.submit(write, exchange.getTimeout()),
                     successStatus,
                     putMembers));
   }
 
-  private static <R> void sendWriteResult(
+  /** Returns a write whose request id is the Idempotency-Key of {@code exchange}. */
+  static <I, R> Write<R> createWrite(
+      Exchange exchange, String org, Command<I, R> command, I input) {
+    return Write.of(org, getRequestId(exchange), command, input);
+  }
+
+  static <R> void sendWriteResult(
       Exchange exchange,
+      String org,
       CompletionStage<WriteResult<R>> pendingResult,
       int successStatus,
       BiConsumer<JsonWriter, R> putMembers) {
     exchange.awaitResult(
         pendingResult,
         result -> {
-          Outcome outcome = new Outcome(exchange, result.round(), result.version());
+          Outcome outcome = new Outcome(exchange, org, result.round(), result.version());
           if (result.replayed()) {
             exchange.putHeader("idempotent-replayed", "true");
           }
@@ -147,7 +156,7 @@ final class OwnerCalls {
   }
 
   /** Where in an organization's history a request was answered. */
-  private record Outcome(Exchange exchange, long round, long version) {
+  private record Outcome(Exchange exchange, String org, long round, long version) {
     <R> void sendValue(int status, R value, BiConsumer<JsonWriter, R> putMembers) {
       exchange.renderJson(status, json -> putMembers.accept(putPosition(json), value));
     }
@@ -162,7 +171,7 @@ final class OwnerCalls {
     }
 
     private JsonWriter putPosition(JsonWriter json) {
-      return UsageJson.putPosition(json, exchange.getPathParameter("org"), round, version);
+      return UsageJson.putPosition(json, org, round, version);
     }
   }
 }

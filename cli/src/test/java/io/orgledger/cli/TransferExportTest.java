@@ -1,0 +1,104 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.Replica;
+import io.orgledger.ledger.entry.Transfers;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pending transfers and their receipts in an export and its import. */
+@Tag("slow")
+@Timeout(180)
+class TransferExportTest {
+  @TempDir Path directory;
+
+  @Test
+  void completesEachPendingTransferOnceAfterImport() throws Exception {
+    String file = directory.resolve("export.jsonl").toString();
+    try (var source = new TestDeployment(directory.resolve("source"))) {
+      startReplica(source);
+      putBalance(source, "payer", "10");
+      putBalance(source, "payee", "0");
+      // The first transfer has its rejection, but cannot be refunded. The second has no attempt.
+      postAction(source, "/v1/orgs/payer/pause", "");
+      sendTransfer(source, "late", 1);
+      putBalance(source, "payer", "'text'");
+      postAction(source, "/v1/orgs/payer/resume", "");
+      waitUntil(() -> getTransfer(source, 1).path("last_error").asText().contains("not a decimal"));
+      putBalance(source, "other", "4");
+      postAction(source, "/v1/orgs/other/pause", "");
+      postAction(source, "/v1/transfers", formatTransfer("other", "payee", 4));
+      putBalance(source, "late", "0");
+      source.stopReplica();
+
+      assertThat(source.runCommand("export", "--partition", "1/2", file).err())
+          .contains("not a consistent cut");
+      expectJson(0, source.runCommand("export", "--json", file));
+    }
+
+    try (var target = new TestDeployment(directory.resolve("target"))) {
+      expectJson(0, target.runCommand("import", "--json", file));
+      startReplica(target);
+      putBalance(target, "payer", "9");
+      assertThat(target.runCommand("resume", "payer", "other").exitCode()).isZero();
+      waitUntil(() -> !getTransfer(target, 1).path("status").asText().equals("pending"));
+      sendTransfer(target, "late", 2);
+      waitUntil(() -> !getTransfer(target, 2).path("status").asText().equals("pending"));
+      waitUntil(() -> getBalance(target, "payee").equals("4"));
+
+      assertThat(getTransfer(target, 1).get("status").asText()).isEqualTo("refunded");
+      assertThat(getBalance(target, "payer")).isEqualTo("8");
+      assertThat(getBalance(target, "late")).isEqualTo("2");
+    }
+  }
+
+  private static void startReplica(TestDeployment deployment) {
+    deployment.startReplica(
+        WebhookHandler.UNCONFIGURED,
+        Replica.newBuilder().addApplication(Transfers.newApplication()));
+  }
+
+  private static void sendTransfer(TestDeployment deployment, String toOrg, int amount)
+      throws Exception {
+    postAction(deployment, "/v1/transfers", formatTransfer("payer", toOrg, amount));
+  }
+
+  private static String formatTransfer(String fromOrg, String toOrg, int amount) {
+    return "{'from':{'org':'%s','name':'credit'},'to':{'org':'%s','name':'credit'},'amount':%d}"
+        .formatted(fromOrg, toOrg, amount);
+  }
+
+  private static JsonNode getTransfer(TestDeployment deployment, int number) throws Exception {
+    return deployment.requestJson("GET", "/v1/orgs/payer/transfers/" + number, "");
+  }
+
+  private static void putBalance(TestDeployment deployment, String org, String value)
+      throws Exception {
+    postAction(
+        deployment,
+        "/v1/orgs/" + org + "/transactions",
+        "{'operations':[{'type':'put','name':'credit','value':" + value + "}]}");
+  }
+
+  private static String getBalance(TestDeployment deployment, String org) throws Exception {
+    return deployment
+        .requestJson("GET", "/v1/orgs/" + org + "/entries/credit", "")
+        .path("value")
+        .asText();
+  }
+
+  private static void postAction(TestDeployment deployment, String path, String body)
+      throws Exception {
+    JsonNode response = deployment.requestJson("POST", path, UUID.randomUUID().toString(), body);
+    assertThat(response.has("code")).as(response.toString()).isFalse();
+  }
+}

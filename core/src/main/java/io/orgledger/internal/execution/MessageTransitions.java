@@ -1,0 +1,223 @@
+package io.orgledger.internal.execution;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.orgledger.api.Application.MessageBinding;
+import io.orgledger.api.Application.OutboxBinding;
+import io.orgledger.api.Command;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Namespace;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.RejectedException;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Transaction;
+import io.orgledger.api.Write;
+import io.orgledger.api.WriteResult;
+import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.MessageAttempt;
+import io.orgledger.internal.proto.MessageReceipt;
+import io.orgledger.internal.proto.MessageReceipts;
+import io.orgledger.internal.proto.StoredMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers messages as the entries of one internal outbox (safety rule 58). The receiver decides
+ * each message once, and stores the outcome as a receipt, which answers every later attempt. It
+ * drops a receipt once an attempt shows that the sender has completed that message.
+ */
+final class MessageTransitions {
+  /** A message is never parked: its sender may have given up an amount. */
+  private static final Outbox.RetryPolicy RETRY_POLICY =
+      new Outbox.RetryPolicy(
+          /* attemptTimeout= */ Duration.ofSeconds(5),
+          /* initialBackoff= */ Duration.ofMillis(250),
+          /* maxBackoff= */ Duration.ofSeconds(30),
+          /* maxAge= */ Duration.ofDays(36_500));
+
+  private static final long SUBMIT_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** Bounds the receipts of one sender while an early message of it stays pending. */
+  private static final int MAX_RECEIPT_COUNT = 1024;
+
+  final Command<MessageAttempt, MessageReceipt> receiveCommand =
+      Command.of(
+          "orgledger.message.receive",
+          1,
+          MessageTable.createCodec(MessageAttempt.parser()),
+          MessageTable.createCodec(MessageReceipt.parser()),
+          this::receiveMessage);
+
+  private final Outbox<StoredMessage, MessageReceipt> outbox =
+      Outbox.of(
+              MessageTable.OUTBOX_NAME,
+              MessageTable.createCodec(StoredMessage.parser()),
+              receiveCommand.getResultCodec(),
+              this::completeMessage)
+          .withRetryPolicy(RETRY_POLICY);
+
+  private final List<MessageBinding<?>> bindings;
+  private final Scheduler scheduler;
+  private final InvocationInterceptor interceptor;
+
+  MessageTransitions(
+      List<MessageBinding<?>> bindings, Scheduler scheduler, InvocationInterceptor interceptor) {
+    this.bindings = bindings;
+    this.scheduler = scheduler;
+    this.interceptor = interceptor;
+  }
+
+  /**
+   * Returns the outbox to register. Its attempts use {@link #createHandler} in place of its own.
+   */
+  OutboxBinding<?, ?> getOutboxBinding() {
+    return new OutboxBinding<>(
+        outbox,
+        delivery -> {
+          throw new IllegalStateException("the attempt of a message has no direct handler");
+        });
+  }
+
+  /** Returns the handler of one attempt, which submits the message to its receiver. */
+  OutboxTransitions.DirectHandler createHandler(
+      String senderKey, long firstPendingSequence, Submitter submitter) {
+    return (encodedMessage, onAnswer, onError) -> {
+      StoredMessage message = outbox.messageCodec().decode(encodedMessage.toByteArray());
+      MessageAttempt attempt =
+          MessageAttempt.newBuilder()
+              .setSenderKey(senderKey)
+              .setFirstPendingSequence(firstPendingSequence)
+              .setMessage(message)
+              .build();
+      RandomGenerator random = scheduler.getRandom();
+      var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
+      submitter.submit(
+          Messages.encodeWrite(
+              Write.of(message.getReceiverKey(), requestId, receiveCommand, attempt)),
+          SUBMIT_TIMEOUT_NANOS,
+          response -> {
+            // After an erasure, the duplicate of a resend has no result, which would read as
+            // "applied".
+            WriteResult<MessageReceipt> result =
+                Messages.decodeWriteResult(response, receiveCommand.getResultCodec());
+            MessageReceipt receipt = result.value();
+            if (receipt != null) {
+              onAnswer.accept(receipt.toByteString());
+            } else {
+              onError.accept(result.errorCode() + ": " + result.errorMessage());
+            }
+          });
+    };
+  }
+
+  /** A rejection that this command throws is not saved, and so fails only the attempt. */
+  private MessageReceipt receiveMessage(Transaction publicTransaction, MessageAttempt attempt) {
+    var transaction = (StateTransaction) publicTransaction;
+    StoredMessage message = attempt.getMessage();
+    long sequence = message.getSequence();
+    MessageReceipts receipts = MessageTable.openReceipts(transaction, attempt.getSenderKey());
+    if (receipts == null) {
+      return MessageReceipt.newBuilder().setRejectionCode(ErrorCodes.LIMIT_EXCEEDED).build();
+    }
+    MessageReceipt.Builder receipt =
+        MessageReceipt.newBuilder()
+            .setSequence(sequence)
+            .setMessageHash((int) Hashing.xxh3_64().hashBytesToLong(message.toByteArray()));
+    MessageReceipt stored = findReceipt(receipts, sequence);
+    if (stored != null && stored.getMessageHash() == receipt.getMessageHash()) {
+      return stored;
+    }
+    if (stored != null || sequence < receipts.getFirstPendingSequence()) {
+      // Only a sender that has lost writes, as by a restore of it alone, still waits for this.
+      throw new RejectedException(
+          ErrorCodes.MESSAGE_CONFLICT,
+          "the receiver has had another or a later state of the sender's message " + sequence);
+    }
+    long firstSequence =
+        Math.max(receipts.getFirstPendingSequence(), attempt.getFirstPendingSequence());
+    MessageReceipts.Builder next =
+        MessageReceipts.newBuilder().setFirstPendingSequence(firstSequence);
+    receipts.getReceiptsList().stream()
+        .filter(kept -> kept.getSequence() >= firstSequence)
+        .forEach(next::addReceipts);
+    if (next.getReceiptsCount() >= MAX_RECEIPT_COUNT && sequence > firstSequence) {
+      throw new RejectedException(
+          ErrorCodes.UNAVAILABLE, "the sender must first complete its message " + firstSequence);
+    }
+    String rejectionCode = runCommand(transaction, findBinding(transaction, message), message);
+    if (rejectionCode != null) {
+      receipt.setRejectionCode(rejectionCode);
+    }
+    MessageTable.putReceipts(
+        transaction, attempt.getSenderKey(), next.addReceipts(receipt).build());
+    return receipt.build();
+  }
+
+  private static @Nullable MessageReceipt findReceipt(MessageReceipts receipts, long sequence) {
+    return receipts.getReceiptsList().stream()
+        .filter(receipt -> receipt.getSequence() == sequence)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the code of a final rejection, or null if the command is applied. */
+  private static <I> @Nullable String runCommand(
+      Transaction transaction, MessageBinding<I> binding, StoredMessage message) {
+    I input = binding.command().getInputCodec().decode(message.getInput().toByteArray());
+    try {
+      Object unused = binding.command().execute(transaction, input);
+      return null;
+    } catch (RejectedException e) {
+      String code = Writes.truncateError(e.getCode());
+      if (!ErrorCodes.isSavedRejection(code)) {
+        throw e;
+      }
+      return code;
+    }
+  }
+
+  private void completeMessage(
+      Transaction transaction, String id, StoredMessage message, MessageReceipt receipt) {
+    MessageTable.recordWrite((StateTransaction) transaction);
+    runCompletion(transaction, findBinding(transaction, message), message, receipt);
+  }
+
+  private static <I> void runCompletion(
+      Transaction transaction,
+      MessageBinding<I> binding,
+      StoredMessage message,
+      MessageReceipt receipt) {
+    I input = binding.command().getInputCodec().decode(message.getInput().toByteArray());
+    String rejectionCode = receipt.hasRejectionCode() ? receipt.getRejectionCode() : null;
+    Runnable complete =
+        () ->
+            binding
+                .completion()
+                .complete(transaction, message.getReceiverKey(), input, rejectionCode);
+    Namespace namespace = binding.command().getNamespace();
+    if (namespace == null) {
+      complete.run();
+    } else {
+      transaction.runInNamespace(namespace, complete);
+    }
+  }
+
+  /** Also makes the rest of this run count as the message's command in the quarantine. */
+  private MessageBinding<?> findBinding(Transaction transaction, StoredMessage message) {
+    interceptor.checkNotQuarantined(transaction.getKey(), message.getCommand());
+    interceptor.guard().setOperation(message.getCommand());
+    for (MessageBinding<?> binding : bindings) {
+      Command<?, ?> command = binding.command();
+      if (command.getVersion() == message.getCommandVersion()
+          && command.getName().equals(message.getCommand())) {
+        return binding;
+      }
+    }
+    throw new RejectedException(
+        ErrorCodes.UNSUPPORTED_COMMAND,
+        OperationTable.describeUnsupported(message.getCommand(), message.getCommandVersion()));
+  }
+}

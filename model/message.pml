@@ -1,0 +1,116 @@
+/*
+ * Safety model of messages (rules 58 and 59). One sender sends transfers to one receiver. Each is applied at most once,
+ * a completed one exactly once, and a refunded one never. So the sum of both balances and the amounts in transit is constant.
+ *
+ * A message is its sequence number. Attempts and answers stay in the network forever, so each may arrive at any time and any
+ * number of times. The receiver's command may reject at any time. Each step is one saved write: fencing.pml has takeovers, and
+ * cut.pml shows that an export or a standby is a state of this model.
+ *
+ * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
+ */
+#define MESSAGE_COUNT 3
+#define BIT(sequence) (1 << (sequence))
+#define NONE 0
+#define APPLIED 1
+#define REJECTED 2
+
+/* The sender. Sets of messages are bit masks. */
+byte sent_count, pending, debited, completed, refunded;
+
+/* The network: for each message, the first pending sequences of its attempts, and the outcomes of its answers. */
+byte attempts[MESSAGE_COUNT], answers[MESSAGE_COUNT];
+
+/* The receiver. */
+byte first_pending, receipts[MESSAGE_COUNT], credited;
+
+/* The message of the receiver's last write, plus one; 0 if that write had none. */
+byte last_received;
+
+inline start_attempt(sequence) {
+  d_step {
+    pending & BIT(sequence);
+#ifdef MUTANT_ATTEMPT_COMPLETES_EARLIER_MESSAGES
+    attempts[sequence] = attempts[sequence] | BIT(sequence)
+#else
+    attempts[sequence] = attempts[sequence] | BIT((pending & 1 -> 0 : (pending & 2 -> 1 : 2)))
+#endif
+  }
+}
+
+inline complete_message(sequence, outcome) {
+  d_step {
+    (pending & BIT(sequence)) && (answers[sequence] & outcome);
+    pending = pending & ~BIT(sequence);
+    if
+    :: outcome == APPLIED -> completed = completed | BIT(sequence)
+    :: else -> refunded = refunded | BIT(sequence)
+    fi
+  }
+}
+
+inline receive_message(sequence, attempt_first, outcome) {
+  d_step {
+    attempts[sequence] & BIT(attempt_first);
+    if
+    :: receipts[sequence] != NONE -> answers[sequence] = answers[sequence] | receipts[sequence]
+#ifndef MUTANT_STALE_ATTEMPT_IS_APPLIED
+    :: receipts[sequence] == NONE && sequence < first_pending -> assert(!(pending & BIT(sequence)))
+#endif
+    :: else ->
+       first_pending = (attempt_first > first_pending -> attempt_first : first_pending);
+       receipts[0] = (first_pending > 0 -> NONE : receipts[0]);
+       receipts[1] = (first_pending > 1 -> NONE : receipts[1]);
+#ifdef MUTANT_REJECTION_WITHOUT_RECEIPT
+       receipts[sequence] = (outcome == APPLIED -> APPLIED : NONE);
+#else
+       receipts[sequence] = outcome;
+#endif
+       assert(outcome == REJECTED || !(credited & BIT(sequence)));
+       credited = credited | (outcome == APPLIED -> BIT(sequence) : 0);
+       answers[sequence] = answers[sequence] | outcome;
+       last_received = sequence + 1
+    fi
+  }
+}
+
+active [MESSAGE_COUNT] proctype message() {
+  do
+  :: d_step { sent_count == _pid; sent_count++; pending = pending | BIT(_pid); debited = debited | BIT(_pid) }
+  :: start_attempt(_pid)
+  :: complete_message(_pid, APPLIED)
+  :: complete_message(_pid, REJECTED)
+  :: receive_message(_pid, 0, APPLIED)
+  :: receive_message(_pid, 0, REJECTED)
+  :: receive_message(_pid, 1, APPLIED)
+  :: receive_message(_pid, 1, REJECTED)
+  :: receive_message(_pid, 2, APPLIED)
+  :: receive_message(_pid, 2, REJECTED)
+  od
+}
+
+/* By rule 59, erasures and restores change none of the variables above. */
+active proctype operator() {
+  do
+#ifdef MUTANT_ERASURE_DROPS_RECEIPTS
+  :: d_step { first_pending = 0; receipts[0] = NONE; receipts[1] = NONE; receipts[2] = NONE }
+#endif
+#ifdef MUTANT_ERASURE_DROPS_PENDING_MESSAGES
+  :: pending = 0
+#endif
+#ifdef MUTANT_RESTORE_UNDOES_MESSAGE
+  :: d_step {
+       last_received > 0;
+       credited = credited & ~BIT(last_received - 1);
+       receipts[last_received - 1] = NONE;
+       last_received = 0
+     }
+#endif
+  :: d_step {
+       assert((credited & ~debited) == 0 && (completed & ~credited) == 0 && (refunded & credited) == 0);
+       assert(debited == (pending | completed | refunded));
+#ifdef REACH_COMPLETION_AND_REFUND_WITHOUT_RECEIPTS
+       assert(!(completed == 1 && refunded == 2 && first_pending == 2));
+#endif
+     }
+  od
+}
