@@ -1,7 +1,7 @@
 package io.orgledger.testkit.simulation.swarm;
 
-import static java.util.Objects.requireNonNull;
 import static io.orgledger.testkit.audit.Violation.check;
+import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.QueryResult;
