@@ -66,7 +66,7 @@ class ArchitectureTest {
 
   /** The packages with threads and sockets, which continue that order. */
   private static final List<String> ADAPTER_PACKAGES =
-      List.of("loop", "http", "s3", "azure", "bucket", "tcp", "direct", "embedded");
+      List.of("tracing", "loop", "http", "s3", "azure", "bucket", "tcp", "direct", "embedded");
 
   private static final Set<String> NONDETERMINISTIC_MEMBERS =
       Set.of(

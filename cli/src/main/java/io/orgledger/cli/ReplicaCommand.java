@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.opentelemetry.api.GlobalOpenTelemetry;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Replica;
 import io.orgledger.api.ReplicaBuilder;
@@ -85,14 +86,21 @@ final class ReplicaCommand implements Callable<Integer> {
   @Nullable Path timingLogFile;
 
   // Off by default, because from the first such replica on, each export reads all keys three times
-  // and
-  // cannot be partitioned. Turn it on to move amounts between organizations
+  // and cannot be partitioned. Turn it on to move amounts between organizations
   // (journal/decisions/state/messages.md).
   @Option(
       names = "--transfers",
       description =
           "Serve POST /v1/transfers. Give it to every replica. Exports then suspend transfers, and refuse --partition.")
   boolean hasTransfers;
+
+  // The spans show where one write waited. Tracing is off by default because it needs an exporter,
+  // and each sampled write costs CPU time. Turn it on with OpenTelemetry's Java agent
+  // (journal/decisions/operations/tracing.md).
+  @Option(
+      names = "--tracing",
+      description = "Record spans with the OpenTelemetry Java agent that JAVA_OPTS loads.")
+  boolean isTracing;
 
   @Spec CommandSpec spec;
 
@@ -113,6 +121,9 @@ final class ReplicaCommand implements Callable<Integer> {
       ReplicaBuilder builder = options.newReplicaBuilder().setStore(store.getLocation());
       if (hasTransfers) {
         builder.addApplication(Transfers.newApplication());
+      }
+      if (isTracing) {
+        builder.setOpenTelemetry(GlobalOpenTelemetry.get());
       }
       webhooks = webhookUrl == null ? null : new WebhookSender(webhookUrl, webhookSecrets);
       replica =

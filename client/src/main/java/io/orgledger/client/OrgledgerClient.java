@@ -1,5 +1,7 @@
 package io.orgledger.client;
 
+import io.orgledger.internal.proto.TraceParent;
+import io.orgledger.internal.tracing.TraceParents;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -108,12 +110,13 @@ public final class OrgledgerClient implements AutoCloseable {
       List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener) {
     long deadlineNanos = computeDeadline(timeout);
     List<Call> newCalls = new ArrayList<>(writes.size());
+    TraceParent traceParent = TraceParents.findCurrent();
     for (Write<R> write : writes) {
 
       Codec<R> codec = write.command().getResultCodec();
       newCalls.add(
           new Call(
-              Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong()),
+              Messages.addTraceParent(Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong()), traceParent),
               deadlineNanos,
               executor,
               (index, response) ->

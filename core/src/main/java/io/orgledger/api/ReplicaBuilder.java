@@ -1,5 +1,7 @@
 package io.orgledger.api;
 
+import io.opentelemetry.api.OpenTelemetry;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.embedded.EmbeddedReplica;
@@ -61,6 +63,7 @@ public final class ReplicaBuilder {
   private @Nullable String adminToken;
   private @Nullable Executor callbackExecutor;
   private @Nullable Consumer<OrgledgerException> fatalErrorHandler;
+  private @Nullable OpenTelemetry openTelemetry;
   private Duration startTimeout = Duration.ofSeconds(60);
   private Duration requestTimeout = Duration.ofSeconds(10);
   private Duration standbyDuration = Duration.ofNanos(MembershipSettings.DEFAULT_STANDBY_NANOS);
@@ -206,6 +209,16 @@ public final class ReplicaBuilder {
    */
   public ReplicaBuilder setFatalErrorHandler(Consumer<OrgledgerException> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
+    return this;
+  }
+
+  /**
+   * Traces the writes that are submitted within a sampled span: their stages, their commands and
+   * the deliveries that they enqueue. Spans end on the protocol thread, so the span processor must
+   * not block. Default: no tracing, since the application owns the exporter.
+   */
+  public ReplicaBuilder setOpenTelemetry(OpenTelemetry openTelemetry) {
+    this.openTelemetry = openTelemetry;
     return this;
   }
 
@@ -491,12 +504,14 @@ public final class ReplicaBuilder {
   }
 
   ReplicaSettings createSettings() {
+    String replicaName = name != null ? name : "replica-" + UUID.randomUUID();
     return new ReplicaSettings(
-        name != null ? name : "replica-" + UUID.randomUUID(),
+        replicaName,
         application.build(),
         callbackExecutor,
         List.copyOf(ownershipListeners),
         fatalErrorHandler,
+        openTelemetry == null ? null : new OpenTelemetryTracer(openTelemetry, replicaName),
         startTimeout,
         requestTimeout,
         commandTimeout,

@@ -1,5 +1,7 @@
 package io.orgledger.server;
 
+import io.orgledger.internal.embedded.ReplicaTracing;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.netty.handler.ssl.SslContext;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
@@ -54,7 +56,8 @@ public final class LedgerServer implements AutoCloseable {
       ServerSettings settings,
       Endpoints.Kind kind,
       MemoryBudget budget,
-      BooleanSupplier isOverloaded) {
+      BooleanSupplier isOverloaded,
+      @Nullable OpenTelemetryTracer tracer) {
     this.settings = settings;
     var accessControl =
         new AccessControl(
@@ -77,7 +80,8 @@ public final class LedgerServer implements AutoCloseable {
             accessControl,
             memory,
             workers,
-            replicaStart);
+            replicaStart,
+            tracer);
     vertx = EventLoops.newVertx(settings.threadCount());
     listener = new HttpListener(vertx, dispatcher, replica::isReady, settings.idleTimeout());
     pollReadiness(replica, System.nanoTime() + REPLICA_START_TIMEOUT.toNanos());
@@ -107,12 +111,13 @@ public final class LedgerServer implements AutoCloseable {
 
   static LedgerServer start(Replica replica, ServerSettings settings, Endpoints.Kind kind) {
     ReplicaCapacity capacity = replica.unwrap(ReplicaCapacity.class);
-    return start(replica, settings, kind, capacity.getMemoryBudget(), capacity::isOverloaded);
+    OpenTelemetryTracer tracer = replica.unwrap(ReplicaTracing.class).findTracer();
+    return start(replica, settings, kind, capacity.getMemoryBudget(), capacity::isOverloaded, tracer);
   }
 
   static LedgerServer start(
       Replica replica, ServerSettings settings, MemoryBudget budget, BooleanSupplier isOverloaded) {
-    return start(replica, settings, Endpoints.Kind.LEDGER, budget, isOverloaded);
+    return start(replica, settings, Endpoints.Kind.LEDGER, budget, isOverloaded, null);
   }
 
   private static LedgerServer start(
@@ -120,8 +125,9 @@ public final class LedgerServer implements AutoCloseable {
       ServerSettings settings,
       Endpoints.Kind kind,
       MemoryBudget budget,
-      BooleanSupplier isOverloaded) {
-    LedgerServer server = new LedgerServer(replica, settings, kind, budget, isOverloaded);
+      BooleanSupplier isOverloaded,
+      @Nullable OpenTelemetryTracer tracer) {
+    LedgerServer server = new LedgerServer(replica, settings, kind, budget, isOverloaded, tracer);
     try {
       server.port = server.listener.bindAddress(settings.address(), server.createTlsContext());
     } catch (Exception e) {

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's counters, gauges and problems, confined to the protocol thread. A series has a
+ * One replica's counters, gauges, problems and tracer, confined to the protocol thread. A series has a
  * Prometheus name without the product prefix, such as {@code seals_total{reason="suspected"}}.
  */
 public final class Metrics {
@@ -19,6 +19,7 @@ public final class Metrics {
 
   private final ProblemRegistry problems;
   private final @Nullable Lifetime lifetime;
+  private final @Nullable Tracer tracer;
 
   /** A value that only grows. */
   public static final class Counter {
@@ -38,6 +39,11 @@ public final class Metrics {
   }
 
   public Metrics() {
+    this(null);
+  }
+
+  public Metrics(@Nullable Tracer tracer) {
+    this.tracer = tracer;
     counters = new TreeMap<>();
     gauges = new TreeMap<>();
     problems = new ProblemRegistry();
@@ -48,6 +54,7 @@ public final class Metrics {
     counters = parent.counters;
     gauges = parent.gauges;
     problems = parent.problems;
+    tracer = parent.tracer;
     this.lifetime = lifetime;
   }
 
@@ -73,6 +80,11 @@ public final class Metrics {
   public void setMemoryBudget(MemoryBudget memory) {
     setGauge("memory_limit_bytes", memory::getLimitBytes);
     accounts = memory::getAccounts;
+  }
+
+  /** Returns null if tracing is off. */
+  public @Nullable Tracer findTracer() {
+    return tracer;
   }
 
   public ProblemRegistry getProblems() {

@@ -16,7 +16,7 @@ public final class WriteTiming {
   private long holderLogId;
   private long writerLogId;
 
-  /** {@code weight} is the number of writes that this sample represents. */
+  /** {@code weight} is the number of writes that it represents, or 0 if it is only traced. */
   public WriteTiming(long startNanos, int weight) {
     stageStartNanos = startNanos;
     this.weight = weight;

@@ -1,5 +1,7 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.internal.tracing.TraceParents;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Handoff;
@@ -40,7 +42,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of an application: encodes its calls, and orders start and close. */
-public final class EmbeddedReplica implements Replica, ReplicaCapacity {
+public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaTracing {
   private static final Duration CLOSE_DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   /** The caller has already chosen a time for the handoffs. */
@@ -85,6 +87,11 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
   @Override
   public MemoryBudget getMemoryBudget() {
     return memory;
+  }
+
+  @Override
+  public @Nullable OpenTelemetryTracer findTracer() {
+    return settings.tracer();
   }
 
   @Override
@@ -333,8 +340,11 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity {
     closed = true;
   }
 
-  private static Request encode(Write<?> write) {
-    return Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong());
+  private Request encode(Write<?> write) {
+    Request request = Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong());
+    return settings.tracer() == null
+        ? request
+        : Messages.addTraceParent(request, TraceParents.findCurrent());
   }
 
   private static <R> WriteResult<R> decode(Write<R> write, Response response) {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.embedded;
 
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.api.Application;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OwnershipListener;
@@ -19,6 +20,7 @@ public record ReplicaSettings(
     @Nullable Executor callbackExecutor,
     List<OwnershipListener> ownershipListeners,
     @Nullable Consumer<OrgledgerException> fatalErrorHandler,
+    @Nullable OpenTelemetryTracer tracer,
     Duration startTimeout,
     Duration requestTimeout,
     Duration commandTimeout,

@@ -70,7 +70,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   private static final StoreAccessSettings READER_SETTINGS =
       StoreAccessSettings.DEFAULT.withConcurrency(16);
 
-  final Metrics metrics = new Metrics();
+  final Metrics metrics;
   final Environment.Adapters adapters;
   final ReplicaNode engine;
   final FeatureLevelMonitor featureLevels;
@@ -109,6 +109,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
       MemoryBudget memory,
       CompletableFuture<Void> closeRequest) {
     this.settings = settings;
+    metrics = new Metrics(settings.tracer());
     this.callbackExecutor = callbackExecutor;
     loop = environment.createLoop(this::failOnException);
     loops.add(loop);
@@ -188,7 +189,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   private EngineFactory createSecondaryFactory() {
     var engineLoop = new EventLoop(this::failOnException, /* separateIoThreads= */ true);
     loops.add(engineLoop);
-    var engineMetrics = new Metrics();
+    var engineMetrics = new Metrics(settings.tracer());
     Environment.EngineAdapters opened =
         adapters.openSecondaryAdapters().apply(engineLoop, engineMetrics);
     return new EngineFactory(

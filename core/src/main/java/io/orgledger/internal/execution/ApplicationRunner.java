@@ -1,5 +1,7 @@
 package io.orgledger.internal.execution;
 
+import org.jspecify.annotations.Nullable;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.api.Application;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
@@ -33,6 +35,7 @@ public final class ApplicationRunner implements OperationRunner {
   private final InvocationInterceptor interceptor;
   private final TimeSource timeSource;
   private final ClusterStatus cluster;
+  private final @Nullable Tracer tracer;
 
   /**
    * Creates a runner. {@link Scheduler#execute} must be callable from the threads on which outbox
@@ -52,6 +55,7 @@ public final class ApplicationRunner implements OperationRunner {
     this.interceptor = interceptor;
     this.timeSource = timeSource;
     cluster = settings.cluster();
+    tracer = metrics.findTracer();
     var commands =
         new OperationTable<StateTransaction>(
             scheduler, interceptor, metrics, settings.slowCommandNanos());
@@ -139,6 +143,25 @@ public final class ApplicationRunner implements OperationRunner {
 
   @Override
   public Outcome runRequest(
+      String key, long round, KeyState state, Request request, PagePins pins) {
+    if (tracer == null || !request.hasTraceParent()) {
+      return runOperation(key, round, state, request, pins);
+    }
+    Tracer.ActiveSpan span = tracer.startSpan("orgledger.command", request.getTraceParent(), 0);
+    Outcome outcome = span.callAsCurrent(() -> runOperation(key, round, state, request, pins));
+    span.setAttribute("orgledger.outcome", describeOutcome(outcome)).end(null);
+    return outcome;
+  }
+
+  private static String describeOutcome(Outcome outcome) {
+    if (!(outcome instanceof Completed completed)) {
+      return "page_miss";
+    }
+    String errorCode = completed.response().getErrorCode();
+    return errorCode.isEmpty() ? "completed" : errorCode;
+  }
+
+  private Outcome runOperation(
       String key, long round, KeyState state, Request request, PagePins pins) {
     interceptor.guard().setRequestInput(request.getInput());
     try {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import io.orgledger.internal.proto.TraceParent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.api.Codec;
@@ -57,6 +58,11 @@ public final class Messages {
       request.setIdTimestampMillis(requestId.timestampMillis());
     }
     return request.build();
+  }
+
+  /** Returns {@code request} itself if {@code parent} is null. */
+  public static Request addTraceParent(Request request, @Nullable TraceParent parent) {
+    return parent == null ? request : request.toBuilder().setTraceParent(parent).build();
   }
 
   /** Keeps a retry that expects a stored result from matching a write that has none. */

@@ -5,6 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletionStage;
+import io.orgledger.internal.proto.TraceParent;
+import io.orgledger.internal.base.Tracer;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Application.OutboxBinding;
 import io.orgledger.api.Command;
@@ -64,6 +68,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private final OutboxTransitions transitions;
   private final DeliveryBarrier barrier;
   private final Scheduler scheduler;
+  private final @Nullable Tracer tracer;
   private final Map<String, Lane> lanesByOutbox;
   private final Queue<Lane> laneRotation;
   private final Metrics.Counter attemptCount;
@@ -91,6 +96,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     this.transitions = transitions;
     this.barrier = barrier;
     this.scheduler = scheduler;
+    tracer = metrics.findTracer();
     this.lanesByOutbox = lanesByOutbox;
     laneRotation = new ArrayDeque<>(lanesByOutbox.values());
     attemptCount = metrics.getCounter("outbox_attempts_total");
@@ -188,6 +194,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private int renewalCount;
     private boolean started;
     private volatile boolean isHandlerCalled;
+
+    /** The span of the handler's call, under which the report is traced. */
+    private volatile @Nullable TraceParent traceParent;
+
     private boolean isResubmitting;
     private boolean isMessageOmitted;
 
@@ -295,10 +305,29 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
             error -> scheduler.execute(() -> finish(null, error)));
         return;
       }
-      binding
-          .handler()
-          .deliver(delivery)
+      callInSpan(() -> binding.handler().deliver(delivery))
           .whenComplete((answer, error) -> handleAnswer(binding.outbox(), answer, error));
+    }
+
+    private <A> CompletionStage<A> callInSpan(Supplier<CompletionStage<A>> handler) {
+      StoredOutboxEntry entry = attempt.entry();
+      if (tracer == null || !entry.hasTraceParent()) {
+        return handler.get();
+      }
+      Tracer.ActiveSpan span =
+          tracer
+              .startSpan("orgledger.deliver", entry.getTraceParent(), 0)
+              .setAttribute("orgledger.outbox", entry.getOutbox())
+              .setAttribute("orgledger.attempt", entry.getAttemptCount());
+      traceParent = span.toParent();
+      try {
+        // An error's message may repeat the content, which an erasure could not reach in a trace.
+        return span.callAsCurrent(handler)
+            .whenComplete((answer, error) -> span.end(error == null ? null : "failed"));
+      } catch (Throwable error) {
+        span.end("failed");
+        throw error;
+      }
     }
 
     private <A> void handleAnswer(Outbox<?, A> outbox, A answer, @Nullable Throwable error) {
@@ -364,7 +393,8 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private Request encodeRequest(Command<AttemptReport, Empty> command, AttemptReport report) {
       RandomGenerator random = scheduler.getRandom();
       var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
-      return Messages.encodeWrite(Write.of(attempt.key(), requestId, command, report));
+      return Messages.addTraceParent(
+          Messages.encodeWrite(Write.of(attempt.key(), requestId, command, report)), traceParent);
     }
 
     private void submitRequest(Request request, Consumer<Response> callback) {

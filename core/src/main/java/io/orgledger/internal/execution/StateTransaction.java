@@ -3,6 +3,7 @@ package io.orgledger.internal.execution;
 import static io.orgledger.internal.execution.ScheduledItems.OUTBOX;
 import static io.orgledger.internal.execution.ScheduledItems.TIMERS;
 
+import io.orgledger.internal.proto.TraceParent;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -43,6 +44,7 @@ class StateTransaction extends StateReader implements Transaction {
   private final ClusterStatus cluster;
   private final FeatureLevel featureLevel;
   private @Nullable Timer firedTimer;
+  private @Nullable TraceParent traceParent;
   private boolean dueTimeChanged;
   private boolean mayExceedStateLimit;
   private long earliestSetTimerMillis = Long.MAX_VALUE;
@@ -352,11 +354,18 @@ class StateTransaction extends StateReader implements Transaction {
 
   private void putOutboxEntry(OutboxEntry entry, long delayStartMillis) {
     checkValueSize("outbox message", entry.message());
-    putStoredOutboxEntry(
-        entry.id(),
+    StoredOutboxEntry.Builder stored =
         DueRecords.encodeOutboxEntry(entry, getVersion()).toBuilder()
-            .setDelayStartMillis(delayStartMillis)
-            .build());
+            .setDelayStartMillis(delayStartMillis);
+    if (traceParent != null && featureLevel.isAtLeast(FeatureLevel.LEVEL_3)) {
+      // Copies only the ids, since a client's message can have unknown fields of any size.
+      stored
+          .getTraceParentBuilder()
+          .setTraceIdHigh(traceParent.getTraceIdHigh())
+          .setTraceIdLow(traceParent.getTraceIdLow())
+          .setSpanId(traceParent.getSpanId());
+    }
+    putStoredOutboxEntry(entry.id(), stored.build());
     checkWriteSize();
   }
 
@@ -391,6 +400,11 @@ class StateTransaction extends StateReader implements Transaction {
       overlay.set(
           StoredNames.DELIVERY_VERSION, ByteString.copyFrom(Codec.LONG.encode(getVersion())));
     }
+  }
+
+  /** Has the outbox entries of this transaction continue the trace of {@code parent}. */
+  final void setTraceParent(TraceParent parent) {
+    traceParent = parent;
   }
 
   /** For the record of something that has already happened, which a rejection would lose. */

@@ -31,6 +31,9 @@ final class Writes {
       @Nullable Request request,
       long round,
       PagePins pins) {
+    if (request != null && request.hasTraceParent()) {
+      transaction.setTraceParent(request.getTraceParent());
+    }
     try {
       ByteString result = command.run(transaction, input, pins);
       if (result == null) {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.routing;
 
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.QueueLimit;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
@@ -98,6 +99,9 @@ public final class Call {
 
   /** Null unless the {@link WriteTimer} of the entry replica has selected the call. */
   public @Nullable WriteTiming timing;
+
+  /** The span of a local caller's traced write. */
+  Tracer.@Nullable ActiveSpan span;
 
   @Nullable Call previous;
   @Nullable Call next;

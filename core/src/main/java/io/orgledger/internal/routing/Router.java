@@ -3,6 +3,8 @@ package io.orgledger.internal.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
@@ -110,7 +112,10 @@ public final class Router {
 
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
     long nowNanos = scheduler.getEventNanos();
-    var call = new Call(request, nowNanos, timeoutNanos, callback, 0, Forward.getDefaultInstance());
+    Tracer.ActiveSpan span = timer.startSpan(request, callback);
+    Request routed = span == null ? request : Messages.addTraceParent(request, span.toParent());
+    var call = new Call(routed, nowNanos, timeoutNanos, callback, 0, Forward.getDefaultInstance());
+    call.span = span;
     if (call.isWrite()) {
       timer.sampleWrite(call);
     }
@@ -490,7 +495,13 @@ public final class Router {
                 .setToHolder(call.hop == Hop.HOLDER)
                 .setTimeoutMillis(timeoutMillis)
                 .setTimed(call.timing != null && featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3))
-                .setRequest(call.request));
+                .setRequest(getSentRequest(call)));
+  }
+
+  private Request getSentRequest(Call call) {
+    return call.request.hasTraceParent() && !featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3)
+        ? call.request.toBuilder().clearTraceParent().build()
+        : call.request;
   }
 
   private void touchCalls(List<ForwardResponse> answers) {

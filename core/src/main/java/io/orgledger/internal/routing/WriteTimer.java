@@ -1,9 +1,13 @@
 package io.orgledger.internal.routing;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.Consumer;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.QueuedCallback;
 import io.orgledger.internal.base.Scheduler;
@@ -29,6 +33,9 @@ public final class WriteTimer {
    */
   private static final int SAMPLES_PER_INTERVAL = 512;
 
+  /** A shorter stage explains no latency, and gets no span. */
+  private static final long MIN_SPAN_NANOS = MICROSECONDS.toNanos(100);
+
   private static final int MAX_BUFFERED_COUNT = 1 << 14;
 
   /** The upper bounds of the latency classes but the last. */
@@ -36,6 +43,7 @@ public final class WriteTimer {
 
   private final Scheduler scheduler;
   private final Supplier<View> view;
+  private final @Nullable Tracer tracer;
   private final Metrics.Counter[] writeCounts = new Metrics.Counter[BOUNDS_MILLIS.length + 1];
   private final Metrics.Counter[][] stageNanos =
       new Metrics.Counter[writeCounts.length][WriteTiming.STAGES.size()];
@@ -49,6 +57,7 @@ public final class WriteTimer {
   WriteTimer(Scheduler scheduler, Supplier<View> view, Metrics metrics) {
     this.scheduler = scheduler;
     this.view = view;
+    tracer = metrics.findTracer();
     secondStartNanos = scheduler.getNanos();
     for (int index = 0; index < writeCounts.length; index++) {
       String label =
@@ -71,28 +80,52 @@ public final class WriteTimer {
     return writes;
   }
 
-  /** Starts the timing of a local caller's write if it is the next sample. */
+  /** Starts the span of a local caller's request if that is a traced write. */
+  Tracer.@Nullable ActiveSpan startSpan(Request request, Consumer<Response> callback) {
+    if (tracer == null
+        || !request.hasTraceParent()
+        || request.getKind() != Request.Kind.KIND_WRITE) {
+      return null;
+    }
+    long ageNanos = scheduler.getNanos() - scheduler.getEventNanos() + getQueuedNanos(callback);
+    return tracer
+        .startSpan("orgledger.write", request.getTraceParent(), ageNanos)
+        .setAttribute("orgledger.key", request.getKey())
+        .setAttribute("orgledger.command", request.getOperation());
+  }
+
+  private static long getQueuedNanos(@Nullable Consumer<Response> callback) {
+    return callback instanceof QueuedCallback queued ? queued.getQueuedNanos() : 0;
+  }
+
+  /** Starts the timing of a local caller's write if it is the next sample, or has a span. */
   void sampleWrite(Call call) {
     if (call.arrivalNanos - secondStartNanos >= SECONDS.toNanos(1)) {
       secondStartNanos = call.arrivalNanos;
       sampleCount = 0;
     }
     if (++skippedCount >= 1 << (sampleCount / SAMPLES_PER_INTERVAL)) {
-      long queuedNanos =
-          call.callback instanceof QueuedCallback queued ? queued.getQueuedNanos() : 0;
-      call.timing = new WriteTiming(call.arrivalNanos - queuedNanos, skippedCount);
+      call.timing = new WriteTiming(call.arrivalNanos - getQueuedNanos(call.callback), skippedCount);
       sampleCount++;
       skippedCount = 0;
+    } else if (call.span != null) {
+      call.timing = new WriteTiming(call.arrivalNanos - getQueuedNanos(call.callback), 0);
     }
   }
 
-  /** Records the write of a local caller, unless {@code response} is no acknowledgement. */
+  /** Ends the span of a local caller's write, and records the write if it is acknowledged. */
   void finishWrite(Call call, WriteTiming timing, Response response) {
-    if (response.getStatus() != Response.Status.STATUS_SAVED
-        && response.getStatus() != Response.Status.STATUS_DUPLICATE) {
+    timing.enterStage(WriteStage.ANSWER, scheduler.getNanos());
+    boolean isAcknowledged =
+        response.getStatus() == Response.Status.STATUS_SAVED
+            || response.getStatus() == Response.Status.STATUS_DUPLICATE;
+    if (call.span != null) {
+      describeWrite(call.span, timing, response);
+      call.span.end(isAcknowledged ? null : response.getErrorCode());
+    }
+    if (!isAcknowledged || timing.getWeight() == 0) {
       return;
     }
-    timing.enterStage(WriteStage.ANSWER, scheduler.getNanos());
     long totalNanos = timing.getTotalNanos();
     int index = 0;
     while (index < BOUNDS_MILLIS.length
@@ -125,6 +158,25 @@ public final class WriteTimer {
       times.addStageMicros((int) NANOSECONDS.toMicros(timing.getNanos(stage)));
     }
     return times;
+  }
+
+  /** Only the stages' durations are known, so their spans follow each other in the usual order. */
+  private void describeWrite(Tracer.ActiveSpan span, WriteTiming timing, Response response) {
+    span.setAttribute("orgledger.round", response.getRound());
+    if (timing.getHolderLogId() != 0) {
+      span.setAttribute("orgledger.holder", findName(timing.getHolderLogId()));
+    }
+    if (timing.getWriterLogId() != 0) {
+      span.setAttribute("orgledger.stream_writer", findName(timing.getWriterLogId()));
+    }
+    long offsetNanos = 0;
+    for (WriteStage stage : WriteTiming.STAGES) {
+      long durationNanos = timing.getNanos(stage);
+      if (durationNanos >= MIN_SPAN_NANOS) {
+        span.addChild(stage.getLabel(), offsetNanos, durationNanos);
+      }
+      offsetNanos += durationNanos;
+    }
   }
 
   private String findName(long logId) {

@@ -2,6 +2,7 @@ package io.orgledger.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.orgledger.internal.base.Tracer;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -68,6 +69,7 @@ public final class Exchange {
   private @Nullable Route route;
   private @Nullable Consumer<Exchange> handler;
   private @Nullable Reservation handlerMemory;
+  private Tracer.@Nullable ActiveSpan span;
   private boolean buffering;
   private boolean streaming;
   private boolean finished;
@@ -328,6 +330,10 @@ public final class Exchange {
     this.orgPrefix = orgPrefix;
   }
 
+  void setSpan(Tracer.ActiveSpan span) {
+    this.span = span;
+  }
+
   RequestBody getBody() {
     return body;
   }
@@ -383,7 +389,8 @@ public final class Exchange {
       if (!matchedRoute.isBodyAllowed() && hasArguments()) {
         throw new InvalidInputException("the body of this request must be empty or {}");
       }
-      Objects.requireNonNull(handler).accept(this);
+      Consumer<Exchange> routeHandler = Objects.requireNonNull(handler);
+      runInSpan(() -> routeHandler.accept(this));
     } catch (RuntimeException e) {
       sendError(e);
     }
@@ -391,6 +398,7 @@ public final class Exchange {
 
   /** Releases the request's memory, and suppresses any later answer. Idempotent. */
   void finishExchange() {
+    endSpan("no complete answer");
     finished = true;
     body.releaseMemory();
     if (handlerMemory != null) {
@@ -402,6 +410,10 @@ public final class Exchange {
       int status, CharSequence contentType, List<byte[]> segments, boolean isReserved) {
     if (finished) {
       return;
+    }
+    if (span != null) {
+      span.setAttribute("http.response.status_code", status);
+      endSpan(status >= 500 ? "" : null);
     }
     finishExchange();
     if (route != null) {
@@ -442,9 +454,30 @@ public final class Exchange {
     }
   }
 
+  private void endSpan(@Nullable String error) {
+    if (span != null) {
+      span.end(error);
+      span = null;
+    }
+  }
+
+  /** The writes that {@code action} submits continue the request's trace. */
+  private void runInSpan(Runnable action) {
+    Tracer.ActiveSpan current = span;
+    if (current == null) {
+      action.run();
+    } else {
+      current.callAsCurrent(
+          () -> {
+            action.run();
+            return true;
+          });
+    }
+  }
+
   private void runGuarded(Runnable action) {
     try {
-      action.run();
+      runInSpan(action);
     } catch (RuntimeException e) {
       sendError(e);
     }

@@ -23,7 +23,7 @@ public final class HttpRouter {
    * {@code handler} runs once the body has arrived: on the event loop, or on a worker if it is
    * large.
    */
-  record Binding(Route route, Consumer<Exchange> handler) {}
+  record Binding(String name, Route route, Consumer<Exchange> handler) {}
 
   private record Resource(
       String template, String[] segments, Map<String, Binding> bindingsByMethod) {}
@@ -53,7 +53,7 @@ public final class HttpRouter {
     (template.contains("{") ? templatedResources : literalResources)
         .computeIfAbsent(template, key -> new Resource(key, key.split("/", -1), new TreeMap<>()))
         .bindingsByMethod()
-        .put(method, new Binding(route, handler));
+        .put(method, new Binding(method + " " + template, route, handler));
     return route;
   }
 

@@ -1,5 +1,7 @@
 package io.orgledger.server.http;
 
+import org.jspecify.annotations.Nullable;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.netty.handler.codec.http.HttpRequest;
 import io.vertx.core.http.impl.HttpUtils;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +16,7 @@ public final class RequestDispatcher {
   private final HttpMemory memory;
   private final BodyWorkers workers;
   private final CompletableFuture<Void> replicaStart;
+  private final @Nullable OpenTelemetryTracer tracer;
 
   /** Requests other than probes wait for {@code replicaStart}, which must not fail. */
   public RequestDispatcher(
@@ -21,7 +24,9 @@ public final class RequestDispatcher {
       AccessControl accessControl,
       HttpMemory memory,
       BodyWorkers workers,
-      CompletableFuture<Void> replicaStart) {
+      CompletableFuture<Void> replicaStart,
+      @Nullable OpenTelemetryTracer tracer) {
+    this.tracer = tracer;
     this.router = router;
     this.accessControl = accessControl;
     this.memory = memory;
@@ -50,6 +55,10 @@ public final class RequestDispatcher {
           router.findRoute(exchange, request.method().name(), HttpUtils.parsePath(request.uri()));
       exchange.setOrgPrefix(
           accessControl.authorizeRequest(request, binding.route(), exchange.findPathOrg()));
+      if (tracer != null && binding.route().access != Access.PUBLIC) {
+        exchange.setSpan(
+            tracer.startServerSpan(binding.name(), exchange.getHeader("traceparent")));
+      }
       exchange.acceptRoute(binding.route(), binding.handler(), HttpUtils.parseQuery(request.uri()));
     } catch (RuntimeException e) {
       exchange.sendError(e);

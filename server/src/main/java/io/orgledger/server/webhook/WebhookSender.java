@@ -2,6 +2,7 @@ package io.orgledger.server.webhook;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.internal.base.HttpOrigin;
@@ -218,6 +219,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
                 "webhook-signature", signer.signMessage(delivery.id(), timestampSeconds, body))
             .putHeader("orgledger-round", Long.toString(delivery.round()))
             .putHeader("orgledger-attempt", Integer.toString(delivery.attempt()));
+    OpenTelemetryTracer.putCurrentHeader(options::putHeader);
     Promise<Answer> answer = Promise.promise();
     // On the client's own context, the body handler is set before any of the body arrives.
     var post =

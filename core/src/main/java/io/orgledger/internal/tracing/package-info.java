@@ -1,0 +1,2 @@
+/** Connects the library to the OpenTelemetry API. */
+package io.orgledger.internal.tracing;
