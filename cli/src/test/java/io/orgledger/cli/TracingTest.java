@@ -4,7 +4,6 @@ import static io.opentelemetry.api.common.AttributeKey.longKey;
 import static io.opentelemetry.api.common.AttributeKey.stringKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.api.MemberInfo;
 import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.StatusCode;
@@ -18,6 +17,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.InMemoryCluster;
+import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;

@@ -1,7 +1,5 @@
 package io.orgledger.client;
 
-import io.orgledger.internal.proto.TraceParent;
-import io.orgledger.internal.tracing.TraceParents;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -20,7 +18,9 @@ import io.orgledger.internal.loop.CallbackDispatcher;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.ResultCallbacks;
+import io.orgledger.internal.proto.TraceParent;
 import io.orgledger.internal.tcp.Transport;
+import io.orgledger.internal.tracing.TraceParents;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -116,7 +116,9 @@ public final class OrgledgerClient implements AutoCloseable {
       Codec<R> codec = write.command().getResultCodec();
       newCalls.add(
           new Call(
-              Messages.addTraceParent(Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong()), traceParent),
+              Messages.addTraceParent(
+                  Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong()),
+                  traceParent),
               deadlineNanos,
               executor,
               (index, response) ->

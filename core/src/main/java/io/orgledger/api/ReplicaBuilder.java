@@ -1,7 +1,6 @@
 package io.orgledger.api;
 
 import io.opentelemetry.api.OpenTelemetry;
-import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.embedded.EmbeddedReplica;
@@ -22,6 +21,7 @@ import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.internal.time.TimeSource;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.orgledger.server;
 
-import io.orgledger.internal.embedded.ReplicaTracing;
-import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.netty.handler.ssl.SslContext;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.embedded.ReplicaCapacity;
+import io.orgledger.internal.embedded.ReplicaTracing;
 import io.orgledger.internal.tcp.ServerTls;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.server.endpoint.Endpoints;
 import io.orgledger.server.http.AccessControl;
 import io.orgledger.server.http.BodyWorkers;
@@ -112,7 +112,8 @@ public final class LedgerServer implements AutoCloseable {
   static LedgerServer start(Replica replica, ServerSettings settings, Endpoints.Kind kind) {
     ReplicaCapacity capacity = replica.unwrap(ReplicaCapacity.class);
     OpenTelemetryTracer tracer = replica.unwrap(ReplicaTracing.class).findTracer();
-    return start(replica, settings, kind, capacity.getMemoryBudget(), capacity::isOverloaded, tracer);
+    return start(
+        replica, settings, kind, capacity.getMemoryBudget(), capacity::isOverloaded, tracer);
   }
 
   static LedgerServer start(

@@ -9,8 +9,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's counters, gauges, problems and tracer, confined to the protocol thread. A series has a
- * Prometheus name without the product prefix, such as {@code seals_total{reason="suspected"}}.
+ * One replica's counters, gauges, problems and tracer, confined to the protocol thread. A series
+ * has a Prometheus name without the product prefix, such as {@code
+ * seals_total{reason="suspected"}}.
  */
 public final class Metrics {
   private final Map<String, Counter> counters;

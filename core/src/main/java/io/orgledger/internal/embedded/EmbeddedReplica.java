@@ -1,7 +1,5 @@
 package io.orgledger.internal.embedded;
 
-import io.orgledger.internal.tracing.TraceParents;
-import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Handoff;
@@ -28,6 +26,8 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.WriteTimer;
 import io.orgledger.internal.time.TimeSource;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
+import io.orgledger.internal.tracing.TraceParents;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.orgledger.internal.embedded;
 
-import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.api.Application;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OwnershipListener;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.execution.ExecutionSettings;
 import io.orgledger.internal.peer.WeightSettings;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;

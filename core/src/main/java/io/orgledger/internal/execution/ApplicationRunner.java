@@ -1,7 +1,5 @@
 package io.orgledger.internal.execution;
 
-import org.jspecify.annotations.Nullable;
-import io.orgledger.internal.base.Tracer;
 import io.orgledger.api.Application;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
@@ -10,6 +8,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the runners of an {@link Application}, and turns what they throw into outcomes. */
 public final class ApplicationRunner implements OperationRunner {

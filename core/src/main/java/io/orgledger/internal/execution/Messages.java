@@ -1,6 +1,5 @@
 package io.orgledger.internal.execution;
 
-import io.orgledger.internal.proto.TraceParent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.api.Codec;
@@ -18,6 +17,7 @@ import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.proto.TraceParent;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package io.orgledger.internal.execution;
 import static io.orgledger.internal.execution.ScheduledItems.OUTBOX;
 import static io.orgledger.internal.execution.ScheduledItems.TIMERS;
 
-import io.orgledger.internal.proto.TraceParent;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -26,6 +25,7 @@ import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StoredMessage;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
+import io.orgledger.internal.proto.TraceParent;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;

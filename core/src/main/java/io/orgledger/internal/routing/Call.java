@@ -1,9 +1,9 @@
 package io.orgledger.internal.routing;
 
-import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.QueueLimit;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.WriteStage;
 import io.orgledger.internal.base.WriteTiming;
 import io.orgledger.internal.log.EarlyConfirmation;

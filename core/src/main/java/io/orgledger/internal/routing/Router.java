@@ -3,15 +3,15 @@ package io.orgledger.internal.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.orgledger.internal.execution.Messages;
-import io.orgledger.internal.base.Tracer;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.WriteStage;
 import io.orgledger.internal.base.WriteTiming;
+import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;

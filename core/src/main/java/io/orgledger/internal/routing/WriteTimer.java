@@ -5,20 +5,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.Consumer;
-import io.orgledger.internal.proto.Request;
-import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.QueuedCallback;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.internal.base.WriteStage;
 import io.orgledger.internal.base.WriteTiming;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.StageTimes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,8 @@ public final class WriteTimer {
       sampleCount = 0;
     }
     if (++skippedCount >= 1 << (sampleCount / SAMPLES_PER_INTERVAL)) {
-      call.timing = new WriteTiming(call.arrivalNanos - getQueuedNanos(call.callback), skippedCount);
+      call.timing =
+          new WriteTiming(call.arrivalNanos - getQueuedNanos(call.callback), skippedCount);
       sampleCount++;
       skippedCount = 0;
     } else if (call.span != null) {

@@ -46,7 +46,8 @@ public final class OpenTelemetryTracer implements Tracer {
   /** Passes the {@code traceparent} header of the current span, if any, to {@code putHeader}. */
   public static void putCurrentHeader(BiConsumer<String, String> putHeader) {
     W3CTraceContextPropagator.getInstance()
-        .inject(Context.current(), putHeader, (unused, name, value) -> putHeader.accept(name, value));
+        .inject(
+            Context.current(), putHeader, (unused, name, value) -> putHeader.accept(name, value));
   }
 
   @Override
@@ -58,8 +59,7 @@ public final class OpenTelemetryTracer implements Tracer {
   public ActiveSpan startServerSpan(String name, @Nullable String header) {
     Context parent =
         W3CTraceContextPropagator.getInstance().extract(Context.root(), header, HEADER_GETTER);
-    return startSpan(
-        tracer.spanBuilder(name).setParent(parent).setSpanKind(SpanKind.SERVER), 0);
+    return startSpan(tracer.spanBuilder(name).setParent(parent).setSpanKind(SpanKind.SERVER), 0);
   }
 
   private ActiveSpan startSpan(SpanBuilder builder, long ageNanos) {

@@ -2,7 +2,6 @@ package io.orgledger.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.orgledger.internal.base.Tracer;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -16,6 +15,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.RejectedException;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
+import io.orgledger.internal.base.Tracer;
 import io.orgledger.json.JsonLimitException;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.value.InvalidInputException;

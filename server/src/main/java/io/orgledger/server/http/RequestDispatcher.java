@@ -1,10 +1,10 @@
 package io.orgledger.server.http;
 
-import org.jspecify.annotations.Nullable;
-import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.netty.handler.codec.http.HttpRequest;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.vertx.core.http.impl.HttpUtils;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes and authorizes each request before its body is buffered, and then selects the thread of
@@ -56,8 +56,7 @@ public final class RequestDispatcher {
       exchange.setOrgPrefix(
           accessControl.authorizeRequest(request, binding.route(), exchange.findPathOrg()));
       if (tracer != null && binding.route().access != Access.PUBLIC) {
-        exchange.setSpan(
-            tracer.startServerSpan(binding.name(), exchange.getHeader("traceparent")));
+        exchange.setSpan(tracer.startServerSpan(binding.name(), exchange.getHeader("traceparent")));
       }
       exchange.acceptRoute(binding.route(), binding.handler(), HttpUtils.parseQuery(request.uri()));
     } catch (RuntimeException e) {

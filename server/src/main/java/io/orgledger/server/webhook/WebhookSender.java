@@ -2,12 +2,12 @@ package io.orgledger.server.webhook;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox.Delivery;
 import io.orgledger.internal.base.HttpOrigin;
 import io.orgledger.internal.http.HostAddresses;
 import io.orgledger.internal.http.InterimResponseFilter;
+import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.orgledger.json.InvoiceJson;
 import io.orgledger.json.JsonLimitException;
 import io.orgledger.json.JsonWriter;

@@ -1,0 +1,83 @@
+# Where the time goes
+
+[benchmarks/README.md](../../benchmarks/README.md#where-the-time-goes) defines the stages and phases. Times are in milliseconds, and each figure is one run.
+
+## One machine, 927bdd97
+
+16 replicas and two emulators on 32 AMD EPYC cores; 15,000 single HTTP events a second to 80,000 uniform keys of a twentieth of the reference size; `s3-standard`. No write failed, and all totals were exact.
+
+```sh
+export RATE=15000 KEY_SIZE_SCALE=0.05
+benchmarks/failover.sh rolling-restart
+benchmarks/failover.sh kill --fault-target writer
+benchmarks/failover.sh kill-third --threads 8
+```
+
+### The limit
+
+The limit counts only the store requests that must follow each other, each for an empty object, with no CPU time, network, batching or hedge. A put is lognormal with p50 30 and p99 100, and a GET with 18 and 45. The sums are from 2 million draws.
+A hedge or an overlapping put takes the faster of several draws, so a tail can be below this limit at the price of more requests.
+
+| Write | Serial requests | Limit p50; p99 | Measured p50; p99 | Ratio |
+| --- | --- | --- | --- | --- |
+| Steady | One put | 30; 100 | 49; 82 | 1.6; 0.8 |
+| In a deploy of 32 restarts | One put | 30; 100 | 54; 97 | 1.8; 1.0 |
+| Blocked by a handoff, at worst | The release, and the head put that saves the write | 64; 155 | 65 (typical, of all that waited for a key); 138 | 1.0; 0.9 |
+| In flight at a killed stream writer's keys | Read the root, fence the stream, seal, put the head | ; 225 | 99; 281, of all its writes of the first second | ; 1.2 |
+| The same after 5 of 16 are killed | The same, for all keys at once | ; 225 | 549; 1,204† | ; 5.4 |
+
+A write that arrives later in the first second needs fewer requests, so the last two limits are for the p99 only.
+
+† At 2b0f2121 with the tracing code, and eight generator threads; see [the wrong guess](#a-wrong-guess).
+
+### Requests
+
+Mean stages of the typical writes (45th to 55th percentile) and of the slowest 1%, at the entry replica. `apply` and `answer` were at most 0.1. The generator saw 2 to 3 ms more than the replicas in the steady state.
+
+| Writes | Total | queue | retry | forward | key_wait | load | batch_wait | stream_travel | slot_wait | segment_put | fallback_wait and root_put | head_put |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady, typical | 46.9 | 0.1 | 0 | 0.8 | 0 | 0 | 6.7 | 0.7 | 0.4 | **38.0** | 0 | 0 |
+| Steady, slowest | 85.0 | 0.2 | 0 | 0.8 | 0 | 0 | 11.3 | 0.8 | 1.9 | **70.0** | 0 | 0 |
+| Deploy, typical | 50.8 | 0.6 | 0 | 2.6 | 0 | 0.1 | 5.9 | 1.5 | 2.1 | **37.8** | 0 | 0 |
+| Deploy, slowest | 107.1 | 2.7 | 0 | 13.4 | 4.3 | 0 | 10.8 | 5.1 | 6.5 | **56.8** | 6.7 | 0.6 |
+| Deploy, waited for a key, typical | 64.7 | 0.9 | 0 | 5.8 | 8.3 | 0 | 4.9 | 1.5 | 2.5 | **37.9** | 0 | 2.7 |
+| The same, slowest | 149.1 | 2.5 | 0 | 25.7 | 41.0 | 0 | 6.8 | 2.9 | 4.5 | **52.2** | 6.8 | 6.6 |
+| Writer's kill, first second, waited for a key, typical | 91.6 | 1.3 | 0 | 3.4 | **50.8** | 0 | 0 | 0 | 0 | 0 | 0 | 36.0 |
+| The same, slowest | 255.5 | 17.0 | **79.9** | 38.2 | 59.5 | 0 | 0 | 0 | 0 | 0 | 0 | 60.9 |
+| A third, slowest of that second† | 1,146 | 52 | 297 | 187 | **499** | 0 | 0 | 0 | 0 | 0 | 0 | 111 |
+
+### Phases
+
+| Phase | Replicas | Half | 90% | Last | Limit | The last one |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start until ready | 28 | 3,662 | 4,531 | 4,724 | Not counted: it is CPU time, at 237% of a core | Like the others, 228% |
+| Drain of 9,400 keys | 32 | 13,364 | 13,449 | 13,490 | 3,300 | 10,798 keys; 63% of a core. It waited for its own pacing, like all |
+| Join, until its last key | 11 | 26,825 | 40,288 | 43,923 | None | It got 46 keys by its join. Drains fill a joiner first, so this phase means little when a restart begins every 4 s |
+| A survivor has all keys of a killed replica | 15 | 4,572 | 4,906 | 4,963 | 230 | 354 keys against a mean of 333; 100% of a core against 88% |
+| The same after 5 of 16 | 11 | 9,207 | 9,551 | 9,634 | 760 | 2,259 keys against 2,275; 127% against 124% |
+
+These limits use the 192 transfer permits of a replica, and means of 34 for a put and 19 for a GET. A drain has 49 rounds of two puts. A recovery has the 90 of its seal, and then 2 or 12 rounds of a head's GET and put, plus one commit.
+Keys without a request move at a paced rate on purpose: no write waits for them, since a write starts its key's takeover at once.
+
+### The machine
+
+In percent of its 32 cores, and for the mean replica in percent of one core. Replicas keep nothing on disk; the I/O wait is the emulators'.
+
+| Period | User | System | Softirq | I/O wait | Stolen | Idle | Replica process | Its protocol thread | Its collector | Sent to peers; to the store, kB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady | 16.7 | 5.4 | 3.3 | 0.1 | 0.1 | 74.4 | 43 | 24 | 0.1 | 439; 1,155 |
+| Deploy | 46.5 | 8.8 | 4.7 | 1.0 | 2.1 | 36.9 | 106 | 40 | 0.8 | 1,309; 2,067 |
+| 10 s after the writer's kill | 27.0 | 6.0 | 3.3 | 0.2 | 0 | 63.5 | 66 | 29 | 0.2 | 468; 1,393 |
+| 10 s after a third | 39.9 | 8.2 | 4.0 | 0.7 | 0.1 | 47.1 | 114 | 41 | 0.9 | 625; 2,566 |
+
+### The largest gaps
+
+1. **After the loss of a third, writes wait for takeovers**: 5.4 times the limit. Half a second is `key_wait`, and 240 ms are queues in `forward` and `queue`.
+2. **A steady write waits for the store**, and the machine is three quarters idle. Of its 17 ms above the limit, 7 are the commit interval, and 8 are a put slower than an empty one. Replicas send 1.2 KB to the store for each write, or 140 KB for each segment, and the model adds 0.15 ms for each KB.
+3. **A deploy's tail is queueing, not the handoff.** Against the steady state, the slowest 1% gain 13 ms in `forward`, 9 on the way to and at the writer, and 7 in roots, but only 4 in `key_wait`. New JVMs raise a replica's mean CPU time from 43% to 106%.
+4. **No phase has a long tail on one machine**, apart from the join. The last replica is within 5% of the 90th percentile, and the phases' lengths are set by pacing.
+
+### A wrong guess
+
+With the default two generator threads, the generator saw a p99 of 901 after the loss of a third, and the replicas only 325. That suggested that most of the failover was the benchmark's own.
+The generator did lag by 210 to 264 ms in those seconds, when every waiting write needs a connection of its own. But it thereby delayed the writes that would have queued in the replicas. With eight threads, its lag was 21 ms, the other keys' p99 fell from 1,106 to 668, and that of the killed replicas' keys only from 1,360 to 1,204.
