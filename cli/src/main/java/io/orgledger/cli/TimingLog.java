@@ -60,6 +60,8 @@ final class TimingLog implements AutoCloseable {
           Map.entry("suspicions", "suspicions_total"),
           Map.entry("seals", "seals_total"),
           Map.entry("weight_reductions", "weight_reductions_total"),
+          Map.entry("withdrawals", "withdrawals_total"),
+          Map.entry("key_assignments", "key_assignments_total"),
           Map.entry("store_requests", "store_requests_total"),
           Map.entry("store_bytes_sent", "store_bytes_total{direction=\"sent\"}"),
           Map.entry("peer_messages", "peer_messages_sent_total"),
