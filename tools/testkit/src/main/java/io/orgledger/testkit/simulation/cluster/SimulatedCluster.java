@@ -1,5 +1,6 @@
 package io.orgledger.testkit.simulation.cluster;
 
+import io.orgledger.testkit.simulation.StoreRequest;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.Application;
@@ -307,7 +308,7 @@ public final class SimulatedCluster {
                 damageAllowed
                     || response.getStatus() == Response.Status.STATUS_READ
                     // Rule 31 can leave a read undecided until the seal. It then times out.
-                    || response.getErrorCode().equals(ErrorCodes.UNAVAILABLE)
+                    || (response.getErrorCode().equals(ErrorCodes.UNAVAILABLE) && hasZonalRequests())
                     || world.getStore().wasHiddenSince(ObjectNames.getHeadName(key), startNanos),
                 "promise 4: key=%s: a store read failed: %s",
                 key,
@@ -315,6 +316,11 @@ public final class SimulatedCluster {
     Call call = new Call(world, "store read of " + key, damageCheck.andThen(model.startRead(key)));
     reader.read(application.encodeRead(key), call);
     return call;
+  }
+
+  private boolean hasZonalRequests() {
+    return world.getZones().getBuckets().stream()
+        .anyMatch(bucket -> bucket.getRequestCount(StoreRequest.Method.PUT) > 0);
   }
 
   /** Lets store reads fail, for tests that damage an object. */

@@ -455,6 +455,26 @@ class ZonalScenarioTest {
         .noneMatch(name -> writerCrashes && name.contains("reservation"));
   }
 
+  @Test
+  void erasureWaitsForSegmentsOfLogThatIsNoLongerMember() {
+    startGroupWithOneZonalReplica(StreamSettings.forZone(ZONE));
+    scenario.saveWrites(holder, 3);
+    Runnable reconnect = disconnectBucket(third);
+    writer.getProcess().crash();
+    String memberPrefix = ObjectNames.MEMBER_PREFIX + ObjectNames.formatLogId(writer.getLogId());
+    world.waitUntil(
+        () ->
+            scenario.store.getObjects().keySet().stream()
+                .noneMatch(name -> name.startsWith(memberPrefix)),
+        Duration.ofMinutes(1));
+    long version = startPendingErasure(/* writerCrashes= */ false);
+
+    reconnect.run();
+    waitForErasure();
+
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void completesErasureOnceBucketIsDeclaredDestroyed(boolean writerCrashes) {
