@@ -346,6 +346,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Small changes were counted by their encoded size](fixed/state/small-changes-exhaust-heap.md)
 - [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
 - [An id that a restore had undone counted as a collision](fixed/state/undone-id-counts-as-collision.md)
+- [A past read ended early after a takeover had given records later times](fixed/state/past-read-ends-at-retimed-record.md)
 
 ## Fixed: store
 

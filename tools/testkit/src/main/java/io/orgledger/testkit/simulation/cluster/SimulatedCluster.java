@@ -1,6 +1,5 @@
 package io.orgledger.testkit.simulation.cluster;
 
-import io.orgledger.testkit.simulation.StoreRequest;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.Application;
@@ -25,6 +24,7 @@ import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.ClockAudit;
 import io.orgledger.testkit.simulation.model.ErasureCheck;
@@ -308,7 +308,8 @@ public final class SimulatedCluster {
                 damageAllowed
                     || response.getStatus() == Response.Status.STATUS_READ
                     // Rule 31 can leave a read undecided until the seal. It then times out.
-                    || (response.getErrorCode().equals(ErrorCodes.UNAVAILABLE) && hasZonalRequests())
+                    || (response.getErrorCode().equals(ErrorCodes.UNAVAILABLE)
+                        && hasZonalRequests())
                     || world.getStore().wasHiddenSince(ObjectNames.getHeadName(key), startNanos),
                 "promise 4: key=%s: a store read failed: %s",
                 key,
