@@ -53,6 +53,9 @@ A real replica on one core joined 400 stubs, which have the real transport and a
 | **From feature level 3 on, name the record by that hash, and list after 12 GETs in 10 s** | Serves a joiner. The members still read each joiner's key, so a start over a minute stays quadratic |
 | **Send the hash with the gossip of a standby** | Serves the members. It counts only within the epoch of the connection, so a rotation still revokes it. The table above predates it |
 
+60 real replicas in one JVM, started 0.4 s apart, made 3,672 GETs of peer keys before, 3,210 and 166 LISTs with the listing alone, and 1,933 and 54 LISTs with both changes; one run each.
+A joiner still reads the keys of its first 32 to 64 members, whose handshakes precede the listing, so the gain is small at that size.
+
 ## Releases
 
 Every replica read the member object of each silent member, 50 a second. One replica suffices to fence a member or to stop a rise, so each reads its eight successors.
