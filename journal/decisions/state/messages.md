@@ -40,7 +40,7 @@ All of this is in an ordinary namespace, so exports and standbys carry it withou
 
 A transfer takes four commits in sequence: the debit, the attempt, the credit and the completion. The rates are those of a closed loop, and not a maximum.
 
-Seeds 1 to 400 of `MessageSimulation` passed at the first run.
+Seeds 1 to 400 of `MessageSimulation` passed, and 118 fresh ones with the final code.
 
 ## Open
 
