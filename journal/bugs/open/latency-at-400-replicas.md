@@ -6,7 +6,7 @@ No cause is traced, and no test reproduces it. The logs and counters show:
 - **Moves without a restart make the handoff tail.** Drains and joins had 399 and 475 ms. The logs have 181 changes of a weight, and 65,949 keys moved for that or for a seal during the deploy.
 - **Refusals came in two bursts**, at seconds 32 to 36 and 106 to 111 of the run, with a fleet p99 of up to 1.5 s. A move of a hot key is the suspect.
 - **Two of 32 restarted replicas were sealed as suspected while they started.** They joined again, up to 27 s after their start. A joiner on one core opens 399 TLS connections.
-- **Streams changed often:** 1,601 grants and 6,651 fallbacks in 310 s.
+- **Streams changed often:** 1,601 grants and 6,651 fallbacks in 310 s. In a later run of 32 replicas, [nine tenths of them preceded the measured period](../../decisions/commit/busy-writer.md#where-the-fallbacks-come-from).
 - **Membership traffic was 14.7 KB/s for each replica**, five times that at a7c3233. Weights and load classes travel with it.
 - **The first shard was the busiest**, at 67% against a median of 20%. It has all of `changes/`, which took 3,400 GETs a second. `probes/` took another 2,900.
 

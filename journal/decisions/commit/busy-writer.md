@@ -75,3 +75,25 @@ Simulated: 24 replicas at 375 HTTP writes/s each, one seed, 20 s. Each core is s
 | The same with 4 ms | 211; 371 | 253; 439 | 188; 867 |
 
 Neither was kept. Without fallbacks the fleet sends 5 to 20% fewer puts, and is no faster, so in the simulator they are a symptom. With a second core on each machine, the real fleet had 461 fallbacks in place of 19,350.
+
+## Where the fallbacks come from
+
+Runs on 100 and 400 machines had counted 714 and 6,651 fallbacks, which looked like a steady churn. A later run of 32 replicas on such machines logged them for each second.
+
+| Period | Fallbacks | Grants |
+| --- | ---: | ---: |
+| Before the measured period: the start, the first write to every key and the warm-up | 688 | 123 |
+| 143 s with seven restarts, a kill and a pause | 24 | 11 |
+| The two seconds after the loss of a third | 39 | 12 |
+| The rest, with further kills | 0 | 20 |
+
+That is 23 fallbacks for each replica, against 17 in the run of 400. In the steady period each replica had 0.001 a second, and the slowest 1% of the writes spent 0.2 ms on roots. The two writers' machines had 6% of steal, against a mean of 18%.
+**So the churn is no steady cost at that size**, and nothing was changed. It was not measured by period at 400.
+
+The stream's part of that steady tail was the way between holder and writer, 31 ms against a typical 4, and the put took 43 ms for a typical write against 30 for a small object.
+Segments are large because each [repeats the batches in flight](segment-size.md), which rule 14 requires.
+
+## A writer without writes of its own
+
+A segment is put only within 500 ms of a request that showed the writer's log open. Without its own batches the writer read its root when that time had passed, and the group waited. An upload now renews the confirmation after 400 ms.
+Simulated, four replicas with one key at 400 writes/s: 36 to 39 of 1,000 slots started over 12 ms late before, and at most one afterwards. The write p99 fell from 82 to 84 ms to 80 to 82, for 0.5 more GETs a second.

@@ -4,12 +4,16 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.WriterFault;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +100,42 @@ class WriterChoiceFleetTest {
     }
 
     assertThat(totalMillis / seedCount).as("mean p99 in ms").isLessThan(102);
+  }
+
+  /** A read of its root before a put would leave a gap about twice a second. */
+  @Test
+  void putsSegmentsEvenlyWithoutWritesOfItsOwn() {
+    FleetSimulation simulation = startFleet(/* replicaCount= */ 4, /* writesPerSecond= */ 100);
+    simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.ONE));
+    simulation.runSteadyLoad(Duration.ofSeconds(5));
+    SimulatedReplica writer =
+        simulation.getLiveReplicas().stream()
+            .filter(replica -> replica.getMetric("stream_attachments") > 0)
+            .findFirst()
+            .orElseThrow();
+    long startWriteCount = writer.getMetric("saved_writes_total");
+    Map<String, Long> putNanosBySlot = new LinkedHashMap<>();
+    simulation
+        .getStore()
+        .setFaultSelector(
+            request -> {
+              if (request.isPut("") && ObjectNames.isSlotName(request.name())) {
+                putNanosBySlot.putIfAbsent(request.name(), writer.getProcess().getNanos());
+              }
+              return StoreFault.NONE;
+            });
+
+    simulation.runSteadyLoad(Duration.ofSeconds(20));
+
+    List<Long> putNanos = List.copyOf(putNanosBySlot.values());
+    long gapCount =
+        IntStream.range(1, putNanos.size())
+            .filter(index -> putNanos.get(index) - putNanos.get(index - 1) > 32_000_000)
+            .count();
+    assertThat(writer.getMetric("saved_writes_total")).isEqualTo(startWriteCount);
+    assertThat(putNanos).hasSizeGreaterThan(900);
+    assertThat(gapCount).as("intervals over 32 ms").isLessThan(10);
+    simulation.finish();
   }
 
   @Test
