@@ -7,6 +7,7 @@
 #   SERVER_CPUS, CLIENT_CPUS  the cores of the cases with three replicas (0-7 and 8-15)
 #   FIRST_CPU                 the first of the six cores of one-by-six and three-by-two (0). The
 #                             emulator gets the next two
+#   KEYS                      the key count of the cases with up to three replicas (100000)
 #   KEY_SIZE_SCALE            1 preloads 16 to 20 GB of entries; the default gives most keys 1 KB.
 #                             Their request ids are another 17 to 21 GB
 #   WARM_UP, DURATION         override the times of the case
@@ -24,11 +25,11 @@ server_cpus=${SERVER_CPUS:-0-7}
 # A large heap is first touched throughout a run, and on a virtual machine those page faults can
 # take a third of a replica's CPU.
 pretouch=--replica-java-option=-XX:+AlwaysPreTouch
-three_replicas=(--latency none --keys 100000 --replica-heap 4g "$pretouch" --threads 4
+three_replicas=(--latency none --keys "${KEYS:-100000}" --replica-heap 4g "$pretouch" --threads 4
   --replica-cpus "$server_cpus" --store-cpus "$server_cpus" --generator-cpus "${CLIENT_CPUS:-8-15}")
 [[ $name != *-uniform ]] || three_replicas+=(--distribution uniform)
 cpu=${FIRST_CPU:-0}
-six_cores=(--latency none --keys 100000 "$pretouch" --threads 4
+six_cores=(--latency none --keys "${KEYS:-100000}" "$pretouch" --threads 4
   --store-cpus "$((cpu + 6))-$((cpu + 7))" --generator-cpus "${CLIENT_CPUS:-8-15}")
 [[ $name == *-batch ]] && six_cores+=(--saturate 60000 --batch 100) || six_cores+=(--saturate 4000)
 # Otherwise each of the 16 JVMs would size its thread pools for the whole machine.
