@@ -1,6 +1,6 @@
 # A quick deploy of four replicas at the next scale's density failed writes
 
-One run on 32 cores, with change history. It has no profile, no logs and no test.
+One run on 32 cores, with change history. It has no test, since it depends on the speed of a cold JVM.
 
 ```sh
 orgledger bench --replicas 4 --replica-heap 1g --shards 3 --keys 50000 --key-size-scale 0.001 --request-ids 17280 \
@@ -18,7 +18,23 @@ orgledger bench --replicas 4 --replica-heap 1g --shards 3 --keys 50000 --key-siz
 | Wrong totals; seals | None |
 
 A drain takes longer than the 8 s between restarts, so two of the four replicas were away at a time. Each of the others then had 25,000 keys with a day's request ids and 5,000 writes/s,
-twice what [the sizing guide](../../../docs/sizing.md) allows for its heap. That should cost GETs and refusals, and not fill the heap. My guess is that it did, and that collections then took the cores.
+twice what [the sizing guide](../../../docs/sizing.md) allows for its heap.
 Without those ids, a single drain at this density took 5.4 s, with a p99 of 127 ms for the moved keys.
 
-Next steps: restart one replica at a time (`--fault-duration 30s`), or use 16 replicas; and compare `memory_reserved_bytes` with a heap dump.
+## At a quarter of the size
+
+`--replica-heap 256m --keys 12500 --rate 4000 --fault-duration 4s`, with `-XX:ActiveProcessorCount=2` and one core for each replica, fails in the same way. One run each, on a shared machine.
+
+| Options | Failed writes | Full collections | Heap after them, MB |
+| --- | --- | --- | --- |
+| The launcher's | 277 | 17 | 100 to 135 |
+| A young generation of 5 to 15% | 5,039 | 5 | At most 131 |
+| One of at least 10%, and fewer, larger mixed collections | 865 | 5 | At most 133 |
+
+**The first guess, a gap in the accounting, was wrong.** In 40 histograms at 2,500 writes/s the live heap was at most 145 MB, with a budget of 168 MB. The largest had 89 MB of cache, 32 MB of states and 0.5 MB of reservations.
+The rest of a full heap is garbage. Loading and narrowing filters was 37% of all allocation, and G1 promoted it faster than it marked. [Fewer steps of narrowing](../../decisions/state/filter-memory.md#garbage-from-narrowing) reduce that, but this case was not repeated with them.
+
+**Collections do not cause the timeouts.** Pauses took 3.4% of the time, and fewer full collections did not help. The slowest writes spent 80% of their time waiting for their key.
+The optimizing compiler had 45% of the CPU samples, and a new replica also forwarded or refused thousands of retries a second. It therefore took over about 100 keys a second, of more than 3,000, and its takeover queue reached 16 s. The next drain began before that queue was empty.
+
+A deploy that waits for each join avoids this. A fix needs cheaper takeovers in a cold JVM, or a replica that refuses retries for its backlog before it decodes them.

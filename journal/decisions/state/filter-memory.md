@@ -59,6 +59,21 @@ Converting these filters takes at least 216 s, so the runs are too short to show
 With filters that fit, `StateBenchmark hot 6000000` took 2,427, 2,263 and 1,945 ns per write before, and 2,149, 2,112 and 1,998 after.
 Zipf keys, the gain of widths by use alone, and a handoff with narrowed filters were not measured.
 
+## Garbage from narrowing
+
+The 16-replica deploy of 0.3.0 had 464 to 476 MB of its 512 MB heap in use after a collection, against 334 MB for 04821e5a. The GC log shows the rise at the moment when the cache becomes full.
+Each lost bit copied a filter, so going from 16 bits to 10 passed the whole cache through the old generation up to six times. The bits above 10 now go in one step, and only from as many filters as the limit needs. Such a filter matches 0.1% of lookups falsely.
+
+Three replicas with 512 MB, 15,000 keys and 2,800 writes/s, in a deploy of five restarts. One run each, on a shared machine.
+
+| Build | Peak heap after a collection, MB | Page GETs | Longest pause, ms |
+| --- | --- | --- | --- |
+| 04821e5a | 285 | 43,318 | 37 |
+| One bit in each step | 369 | 43,766 | 37 |
+| One step down to 10 bits | 299 | 43,207 | 23 |
+
+The measured build also took a hot filter's extra bits in that step. The 16-replica deploy was not repeated.
+
 ## Wrong guesses
 
 - I expected the states to take 16 KB for each key, as at 375 writes/s. At a write every 5 s they take 30 KB in a simulation of 125 keys, mostly for buffered ids. The cost model does not subtract them from the cache.

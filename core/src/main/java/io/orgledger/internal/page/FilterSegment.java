@@ -187,7 +187,9 @@ final class FilterSegment {
       if (entry.page != null && entry.width == 0) {
         removeFilter(entry.address);
       } else if (entry.page != null) {
-        int meanWidth = (int) Math.ceil(computeMeanLevel(limitBytes) + entry.extraBits);
+        // Each step is a copy that the collector promotes, so the spare bits go in one step.
+        double level = Math.min(SUFFICIENT_WIDTH, computeMeanLevel(limitBytes));
+        int meanWidth = (int) Math.ceil(level + entry.extraBits);
         addToSums(entry, -1);
         // A filter loses its last bit, and so its buckets, only once no other has a higher level.
         entry.width = Math.min(entry.width - 1, Math.max(1, meanWidth));

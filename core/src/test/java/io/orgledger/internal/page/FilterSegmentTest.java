@@ -77,6 +77,13 @@ class FilterSegmentTest {
   }
 
   @Test
+  void copiesAFilterOnceForAllItsSpareBits() {
+    loadAbsentFilters(computeLimitBytes(13));
+
+    assertThat(listWidths()).containsOnly(10, IdPageFilter.MAX_WIDTH);
+  }
+
+  @Test
   void keepsBlockIndexesBelowTheLeastWidth() {
     long limitBytes = (computeLimitBytes(0) + computeLimitBytes(1)) / 2;
 
