@@ -17,6 +17,12 @@ Only durations travel, so no clocks have to agree. The price is that the two dir
 | Detail for one second | `--timing-log`: each second's slowest write, the next, one of the next two, one of the next four and so on, with weights. Writes that waited for their key are a separate sample | Scrapes lose killed replicas. A latency threshold logs nothing in a fast fleet and everything in a slow one. Sums in buckets name no key or replica |
 | Phases | The store's audit trail has the time of every move | The replicas' counters have whole seconds |
 
+## Cost
+
+Three replicas on 8 cores with batches of 100 and `--latency none`, in alternation, gave 177,943, 120,380 and 242,071 writes a second before the change, and 97,606, 161,629 and 150,019 with it and the timing log.
+The median fell by 16%, but the host withheld the cores for 6, 68 and 4 s of the old runs and for 51, 44 and 26 s of the new ones, so these runs do not decide it.
+In a flight recording of two saturated replicas on a shared machine, at 13,000 writes a second each, the timing had 20 of 1,100 execution samples (1.8%), and the optional log 15 (1.4%). About a fifth of the writes are timed at that rate, and 2% at 300,000.
+
 ## What the first runs showed
 
 - A stream writer without writes of its own reads its root before a segment put every 500 ms (`ReadBarrier.runWhenRecentlyOpen`), which adds a GET to that put. A test that expected a constant put time found it.
