@@ -17,6 +17,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Each retry of a write that a proxy refused sealed a replica](open/late-413-seals-replicas.md)
 - [Interval objects accumulate if the store lists slowly (open)](open/interval-objects-accumulate.md)
 - [Seeds that have failed](open/seeds-that-fail.md)
+- [Latency at 400 replicas with HTTP and Zipf keys](open/latency-at-400-replicas.md)
 - [Leads that led to no change](open/leads-without-a-fix.md)
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)
@@ -341,6 +342,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [One timeout ended a read without takeover](fixed/state/one-timeout-ends-scan-read.md)
 - [A request's own pages get its write refused (open)](fixed/state/own-pages-refuse-write.md)
 - [A transaction within all limits got a saved `limit_exceeded`](fixed/state/point-reads-pin-leaves.md)
+- [A read of a key's history answered twice](fixed/state/read-answers-twice.md)
 - [Continuous restarts starve the checkpoints of large organizations](fixed/state/restarts-starve-large-checkpoints.md)
 - [The upgrade scan skipped a key whose read timed out](fixed/state/scan-skips-timed-out-key.md)
 - [Small changes were counted by their encoded size](fixed/state/small-changes-exhaust-heap.md)

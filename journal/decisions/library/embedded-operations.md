@@ -2,7 +2,7 @@
 
 ## Problem
 
-`status`, `explain`, `orgs` and `jobs` need the HTTP API, which needed the ledger. A platform team therefore added a packaged replica to its embedded fleet.
+`status`, `explain`, `orgs` and `jobs` need the HTTP API, which needed the ledger. In a trial, a packaged replica was therefore added to an embedded fleet.
 It shared the ledger's commands, so the application check admitted it with a warning. It took keys, and 45 of 200 of the application's writes failed with `unsupported_command`.
 
 ## Tools

@@ -1,6 +1,6 @@
 # An erasure waited for the takeover of every other key in a sealed log
 
-**Found by** the lead developer, a model. After [the first fix](large-log-delays-erasure.md), the case with 110,000 keys took 108 to 117 s of its 120 s, and 156 s on shared cores.
+**Found by** a developer, a model. After [the first fix](large-log-delays-erasure.md), the case with 110,000 keys took 108 to 117 s of its 120 s, and 156 s on shared cores.
 
 **Cause.** A log was trimmed only if its recovery had stalled, so the erasure waited for its retirement. Of one run's 104 s, 30 s were the delay of idle keys on a busy successor, and the rest were takeovers at about 1,500 a second.
 

@@ -1,6 +1,6 @@
 # A failed size probe counted as passed
 
-**Found by** the lead developer, a model, in the code of the size probe.
+**Found by** a developer, a model, in the code of the size probe.
 
 **Symptom.** A proxy with a limit of 1 MiB answered the probe of a write of 2.2 MB with 503. The write was applied, its commit got 413, and the log was sealed.
 

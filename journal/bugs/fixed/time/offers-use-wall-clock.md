@@ -1,6 +1,6 @@
 # A recoverer selected urgent keys by its uncorrected wall clock
 
-**Found by** the lead, a model, by reading the code. It was reproduced only in the simulator.
+**Found by** a developer, a model, by reading the code. It was reproduced only in the simulator.
 
 **How it showed.** A recoverer whose clock was an hour behind offered keys as idle whose timers were due in 5 s. A busy successor defers such keys for up to a minute.
 

@@ -1,6 +1,6 @@
 # A replica's store reads used its uncorrected wall clock
 
-**Found by** a tester, a model, as a lead; reproduced by the lead developer, a model.
+**Found by** a tester, a model, as a lead; reproduced by a developer, a model.
 
 **Symptom.** One replica's clock was three days ahead, and the other was paused while the store refused puts. `GET /v1/jobs` on the first showed 11 of 20 scheduled jobs as `overdue`.
 Queries through `Replica.getStoreReader()` got the wrong time too. Two earlier attempts showed nothing, because a listing reads the store itself only if the owner does not answer.
