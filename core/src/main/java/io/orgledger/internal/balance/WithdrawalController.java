@@ -1,5 +1,6 @@
 package io.orgledger.internal.balance;
 
+import io.orgledger.internal.proto.LoadReport;
 /**
  * Decides when a replica with a backlog asks its load balancer for no requests, and keeps its keys.
  * In a large fleet it forwards nearly all of those requests, which costs it three times the CPU of
@@ -18,7 +19,8 @@ final class WithdrawalController {
   /** Of four. The gossiped share is too late for an overload that reaches all members at once. */
   private static final int MAX_BACKLOGGED_NEIGHBOR_COUNT = 1;
 
-  private static final int MAX_PEER_CPU_PERCENT = 75;
+  private static final int MAX_PEER_CPU_PERCENT = 70;
+  private static final int MAX_RETAINED_PEER_CPU_PERCENT = 75;
 
   private int durationPeriodCount = MIN_PERIOD_COUNT;
   private int remainingPeriodCount;
@@ -39,7 +41,7 @@ final class WithdrawalController {
     if (isWithdrawn()
         || backloggedNeighborCount > MAX_BACKLOGGED_NEIGHBOR_COUNT
         || !fleet.hasCalmPeers()
-        || fleet.computeMedian(load -> load.getCpuPercent()) > MAX_PEER_CPU_PERCENT
+        || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_PEER_CPU_PERCENT
         || withdrawnShare + fleet.ownShare() > MAX_WITHDRAWN_SHARE) {
       return false;
     }
@@ -59,11 +61,11 @@ final class WithdrawalController {
   }
 
   /**
-   * Ends the withdrawal early if the peers are delayed, or too many members have withdrawn at once.
+   * Ends the withdrawal early if the peers are delayed or busy, or too many members have withdrawn at once.
    */
   void finishPeriod(WeightController.Fleet fleet, double withdrawnShare) {
     if (isWithdrawn()) {
-      boolean isNeeded = fleet.hasDelayedPeers() || withdrawnShare > 2 * MAX_WITHDRAWN_SHARE;
+      boolean isNeeded = fleet.hasDelayedPeers() || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_RETAINED_PEER_CPU_PERCENT || withdrawnShare > 2 * MAX_WITHDRAWN_SHARE;
       remainingPeriodCount = isNeeded ? 0 : remainingPeriodCount - 1;
       periodsSinceReturn = 0;
     } else {

@@ -18,10 +18,10 @@ class WithdrawalControllerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "8, 10, 75, 0, 1, true",
+    "8, 10, 70, 0, 1, true",
     "7, 1, 50, 0, 0, false",
     "100, 11, 50, 0, 0, false",
-    "100, 1, 76, 0, 0, false",
+    "100, 1, 71, 0, 0, false",
     "100, 1, 50, 0.12, 0, false",
     "100, 1, 50, 0, 2, false"
   })
@@ -53,12 +53,12 @@ class WithdrawalControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0.25, true", "1, 0.26, false", "11, 0, false"})
+  @CsvSource({"1, 75, 0.25, true", "1, 50, 0.26, false", "11, 50, 0, false", "1, 76, 0, false"})
   void returnsEarlyIfTheFleetIsOverloaded(
-      int delayMillis, double withdrawnShare, boolean isExpected) {
+      int delayMillis, int cpuPercent, double withdrawnShare, boolean isExpected) {
     assertThat(controller.tryWithdraw(CALM_FLEET, 0, 0)).isTrue();
 
-    controller.finishPeriod(createFleet(100, delayMillis, 50), withdrawnShare);
+    controller.finishPeriod(createFleet(100, delayMillis, cpuPercent), withdrawnShare);
 
     assertThat(controller.isWithdrawn()).isEqualTo(isExpected);
   }
