@@ -23,3 +23,43 @@ So weights gained almost nothing, and made the far tail worse. A replica's own k
 ## Design
 
 A replica whose timers are over 8 ms late four times in a row turns unready for 20 s, and keeps its keys. Weights wait 6 s for the effect.
+Its stream's group leaves too, and relays avoid it.
+
+| Risk | Mechanism |
+| --- | --- |
+| A load balancer checks every 2 to 10 s | Answers have `x-envoy-immediate-health-check-fail`, on which Envoy fails the host at once, and they close their connections. No real Envoy was run |
+| The whole fleet withdraws in the same half second | At most one of the four ring neighbors may have a backlog, which their acks show within 200 ms. Gossip then bounds the share at a fifth |
+| The others cannot take the requests | It needs a peers' median of at most 70%, and ends above 75% |
+| A slow machine returns to the same backlog | A recurrence doubles the duration, up to 320 s |
+
+**The benchmark changed too.** Its HTTP generator asked `/readyz` only after a refusal or a silence. It now obeys that header, and probes every 2 s. Its figures therefore stand for a load balancer like Envoy.
+
+### Stolen time on real machines
+
+In a run with 32 replicas, five had lost 40 to 65% of their cores for long periods. They looked 40% busy. A write that entered there waited for 4 to 7 ms on average, against 0.6 ms elsewhere, and only 8 to 19% of them for over 8 ms.
+No rule above sees that, and such a replica could be selected as the least loaded. `StolenTimeDetector` therefore smooths the delay over about 4 s. Above 4 ms at a moderate load, the replica is `BUSY`, withdraws and assigns its dominant keys.
+That has run only in the simulator, with pauses of 60 ms.
+
+## Results
+
+64 simulated replicas with stolen time, 0.62 times the reference costs, 40 s, one run each. The figures are of all keys but the hottest.
+
+| Seed | Build | p99, ms | Writes over 150 ms | Moved keys |
+| --- | --- | --- | --- | --- |
+| 1 | Before | 142 | 7,311 | 0 |
+| 1 | With withdrawals and [pins](dominant-keys.md) | 102 | 75 | 1 |
+| 2 | Before | 727 | 123,860 | 1,187 |
+| 2 | With pins; the load balancer ignores withdrawals | 122 | 4,796 | 0 |
+| 2 | With pins and withdrawals | 101 | 1,387 | 0 |
+
+After the loss of a third of 48 replicas, the first second's p99 was 1,217 ms before and 1,191 ms after.
+
+## Not changed
+
+- **The pace of a reduction.** A key already serves until its successor has granted it. Its writes were slow because of the holder's backlog, which every step of the move waits in, and a slower pace would prolong that.
+- **Weights stay automatic.** They are the only remedy with Java clients, in fleets below 8 members, and for a core that stays short after the withdrawal.
+
+## What failed
+
+- **Withdrawing for any backlog.** In 3 of 500 seeds an almost idle replica stayed unready after a fault. It now needs 100 forwards in about 2 s, which also excludes fleets with Java clients.
+- **Staying withdrawn beside busy peers.** After the loss of a third, that raised the p99 of seconds 4 and 5 from 141 to 220 ms. With the early end it is 143 ms.

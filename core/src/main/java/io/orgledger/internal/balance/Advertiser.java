@@ -97,7 +97,7 @@ public final class Advertiser {
     forwardCount = metrics.getCounter("forwards_total");
     withdrawalCount = metrics.getCounter("withdrawals_total");
     assignmentCount = metrics.getCounter("key_assignments_total");
-    table.addListener((member, source) -> adoptAssignedKeys(member));
+    table.addListener((member, source) -> updateAssignments(member));
     metrics.setGauge("queue_delay_micros", () -> load == null ? 0 : load.getQueueDelayMicros());
   }
 
@@ -181,8 +181,8 @@ public final class Advertiser {
             .setRequestsPerSecond((int) rates.requestsPerSecond())
             .build();
     LoadClass previousClass = loadClass;
-    loadClass =
-        classifier.finishPeriod(
+    // Without its requests a slow machine would look spare, also just after its return.
+    loadClass = withdrawals.isWithdrawn() ? loadClass : classifier.finishPeriod(
             period,
             fleet.computeMedian(LoadReport::getCpuPercent),
             fleet.computeMedian(LoadReport::getQueueDelayMicros));
@@ -220,7 +220,7 @@ public final class Advertiser {
             observer.computeWithdrawnShare(),
             observer.countNeighborsWithBacklog())) {
       withdrawalCount.increment();
-      weights.onLoadRemoved();
+      weights.onLoadMoved();
       LOGGER.info(
           "replica {} is delayed, and asks for no requests: stolenDelayMicros={}",
           settings.name(),
@@ -243,7 +243,7 @@ public final class Advertiser {
   private void reportAssignments(List<KeyAssignment> assignments) {
     for (KeyAssignment assignment : assignments) {
       assignmentCount.increment();
-      weights.onLoadRemoved();
+      weights.onLoadMoved();
       LOGGER.info(
           "replica {} assigns a dominant key: keyHash={} successor={}",
           settings.name(),
@@ -252,10 +252,12 @@ public final class Advertiser {
     }
   }
 
-  private void adoptAssignedKeys(Member member) {
+  private void updateAssignments(Member member) {
+    pins.closeAssignments(member);
     for (KeyAssignment assignment : member.advertisement().assignments()) {
       if (assignment.logId() == logId && member.isLive() && isAdapting()) {
-        pins.adoptKey(assignment.keyHash());
+        pins.adoptKey(assignment);
+        weights.onLoadMoved();
       }
     }
   }

@@ -44,22 +44,19 @@ final class FleetObserver {
   }
 
   /**
-   * Returns the members up to {@code maxClass} that could take a dominant key: the overlay peers,
-   * least loaded first, and then the others, whose loads are unknown, in ring order.
+   * Returns the members up to {@code maxClass} that could take a dominant key, by their classes.
+   * Only the overlay peers report their loads, so other members count only if they are spare.
    */
   List<Long> rankSuccessors(LoadClass maxClass) {
     return Stream.concat(
             overlay.getPeers().stream().sorted(Comparator.comparingInt(this::estimateLoadPercent)),
-            overlay.listSuccessors(Integer.MAX_VALUE).stream())
-        .filter(
-            peer ->
-                peer.isPrimary()
-                    && isServingFully(peer)
-                    && peer.advertisement().pinnedKeyHashes().isEmpty())
+            overlay.listSuccessors(Integer.MAX_VALUE).stream()
+                .filter(peer -> peer.advertisement().loadClass() == LoadClass.SPARE))
+        .filter(peer -> peer.isPrimary() && isServingFully(peer) && peer.advertisement().pinnedKeyHashes().isEmpty())
         .filter(peer -> peer.advertisement().loadClass().compareTo(maxClass) <= 0)
+        .sorted(Comparator.comparing(peer -> peer.advertisement().loadClass()))
         .map(Member::logId)
         .distinct()
-        .filter(logId -> !isOverlayPeerWithBacklog(logId))
         .limit(KeyPins.MAX_PIN_COUNT)
         .toList();
   }
@@ -67,13 +64,9 @@ final class FleetObserver {
   /** A core that its host withholds looks idle, so its delay counts as load. */
   private int estimateLoadPercent(Member peer) {
     LoadReport load = links.getLink(peer).load;
-    return load == null
+    return load == null || load.getHasBacklog()
         ? Integer.MAX_VALUE
         : load.getCpuPercent() + load.getStolenDelayMicros() / DELAY_MICROS_PER_PERCENT;
-  }
-
-  private boolean isOverlayPeerWithBacklog(long logId) {
-    return overlay.getPeers().stream().anyMatch(peer -> peer.logId() == logId && hasBacklog(peer));
   }
 
   private boolean hasBacklog(Member peer) {

@@ -1,5 +1,8 @@
 package io.orgledger.internal.balance;
 
+import io.orgledger.internal.placement.Member;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.orgledger.internal.balance.RequestCounter.KeyRate;
 import io.orgledger.internal.placement.KeyAssignment;
 import java.util.ArrayList;
@@ -20,33 +23,46 @@ final class KeyPins {
   private static final int DOMINANT_RATE_FACTOR = 2;
 
   /**
-   * A pin lasts this long after its key's rate has fallen to a peer's, since an overloaded thread
-   * may read no request for seconds. An assignment lasts as long, unless its successor drains.
+   * A pin lasts this long after its key's rate has fallen to a peer's, since an overloaded thread may read no request for seconds. An assignment lasts at most as long.
    */
   private static final int RETENTION_PERIOD_COUNT = 10;
 
   /** After this many periods without a delay, the key is known to fit a core. */
   private static final int SERVED_PERIOD_COUNT = 5;
 
-  /** A key that no core can serve takes its overload to another member at most this often. */
-  private static final int UNSERVED_STAY_PERIOD_COUNT = 60;
+  /** Lets a successor work off the key's backlog. */
+  private static final int MIN_STAY_PERIOD_COUNT = 5;
+
+  /** Each failure doubles the stay, since a key that fits no core would visit every member. */
+  private static final int MAX_FAILURE_COUNT = 6;
 
   private final Map<Long, Pin> pinsByKeyHash = new LinkedHashMap<>();
   private final Map<KeyAssignment, Long> expiryPeriodsByAssignment = new LinkedHashMap<>();
+
+  /** The assignments whose successors have not pinned their keys yet. */
+  private final Set<KeyAssignment> openAssignments = new LinkedHashSet<>();
+
   private long periodCount;
 
   private static final class Pin {
     /** Whether the key's previous holder has selected this replica. */
     final boolean wasAssigned;
 
+    final int failureCount;
     final long startPeriod;
     long dominantPeriod;
     int servedPeriodCount;
 
-    Pin(boolean wasAssigned, long startPeriod) {
+    Pin(boolean wasAssigned, int failureCount, long startPeriod) {
+      this.failureCount = failureCount;
       this.wasAssigned = wasAssigned;
       this.startPeriod = startPeriod;
       dominantPeriod = startPeriod;
+    }
+
+    /** Includes this holder, unless it has served the key. */
+    int countFailures() {
+      return servedPeriodCount >= SERVED_PERIOD_COUNT || !wasAssigned ? 0 : failureCount + 1;
     }
   }
 
@@ -55,7 +71,7 @@ final class KeyPins {
   }
 
   List<KeyAssignment> getAssignments() {
-    return List.copyOf(expiryPeriodsByAssignment.keySet());
+    return List.copyOf(openAssignments);
   }
 
   boolean hasDominantKey() {
@@ -66,19 +82,27 @@ final class KeyPins {
   void clear() {
     pinsByKeyHash.clear();
     expiryPeriodsByAssignment.clear();
+    openAssignments.clear();
   }
 
   /** Pins a key that a peer has assigned to this replica, since the assignment ends with it. */
-  void adoptKey(long keyHash) {
-    addPin(keyHash, /* wasAssigned= */ true);
+  void adoptKey(KeyAssignment assignment) {
+    int failureCount = Math.max(0, Math.min(MAX_FAILURE_COUNT, assignment.failureCount()));
+    addPin(assignment.keyHash(), new Pin(/* wasAssigned= */ true, failureCount, periodCount));
+  }
+
+  /** Ends the assignments that {@code member} has adopted, so that it can assign those keys. */
+  void closeAssignments(Member member) {
+    openAssignments.removeIf(assignment -> assignment.logId() == member.logId() && member.advertisement().pinsKey(assignment.keyHash()));
   }
 
   void finishPeriod(List<KeyRate> busiestKeys, int peerRequestsPerSecond, boolean isDelayed) {
     periodCount++;
     expiryPeriodsByAssignment.values().removeIf(expiryPeriod -> periodCount >= expiryPeriod);
+    openAssignments.retainAll(expiryPeriodsByAssignment.keySet());
     for (KeyRate key : busiestKeys) {
       if (key.requestsPerSecond() > DOMINANT_RATE_FACTOR * peerRequestsPerSecond) {
-        addPin(key.keyHash(), /* wasAssigned= */ false);
+        addPin(key.keyHash(), new Pin(/* wasAssigned= */ false, 0, periodCount));
       }
       Pin pin = pinsByKeyHash.get(key.keyHash());
       if (pin != null && key.requestsPerSecond() > peerRequestsPerSecond) {
@@ -91,10 +115,10 @@ final class KeyPins {
         .removeIf(pin -> periodCount - pin.dominantPeriod >= RETENTION_PERIOD_COUNT);
   }
 
-  private void addPin(long keyHash, boolean wasAssigned) {
+  private void addPin(long keyHash, Pin pin) {
     if (pinsByKeyHash.size() < MAX_PIN_COUNT
-        && getAssignments().stream().noneMatch(assignment -> assignment.keyHash() == keyHash)) {
-      pinsByKeyHash.putIfAbsent(keyHash, new Pin(wasAssigned, periodCount));
+        && expiryPeriodsByAssignment.keySet().stream().noneMatch(assignment -> assignment.keyHash() == keyHash)) {
+      pinsByKeyHash.putIfAbsent(keyHash, pin);
     }
   }
 
@@ -112,9 +136,7 @@ final class KeyPins {
   }
 
   private boolean hasSettled(Pin pin) {
-    long age = periodCount - pin.startPeriod;
-    return age >= UNSERVED_STAY_PERIOD_COUNT
-        || (age > RETENTION_PERIOD_COUNT && pin.servedPeriodCount >= SERVED_PERIOD_COUNT);
+    return pin.countFailures() == 0 || periodCount - pin.startPeriod >= MIN_STAY_PERIOD_COUNT << pin.failureCount;
   }
 
   private List<KeyAssignment> assignKeys(List<Long> successorLogIds, Predicate<Pin> filter) {
@@ -122,11 +144,12 @@ final class KeyPins {
     Iterator<Long> successors = successorLogIds.iterator();
     for (var entry : List.copyOf(pinsByKeyHash.entrySet())) {
       if (successors.hasNext() && filter.test(entry.getValue())) {
-        assignments.add(new KeyAssignment(entry.getKey(), successors.next()));
+        assignments.add(new KeyAssignment(entry.getKey(), successors.next(), entry.getValue().countFailures()));
       }
     }
     for (KeyAssignment assignment : assignments) {
       pinsByKeyHash.remove(assignment.keyHash());
+      openAssignments.add(assignment);
       expiryPeriodsByAssignment.put(assignment, periodCount + RETENTION_PERIOD_COUNT);
     }
     return assignments;

@@ -63,7 +63,7 @@ final class WeightController {
   private boolean isWithdrawn;
   private long periodCount;
   private long reliefEndPeriod;
-  private long removalEndPeriod;
+  private long moveEndPeriod;
   private int overloadedPeriodCount;
   private int lastingPeriodCount;
   private int starvedPeriodCount;
@@ -135,9 +135,9 @@ final class WeightController {
     reliefEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
   }
 
-  /** Postpones a reduction, also for a dominant key, until the remaining load is known. */
-  void onLoadRemoved() {
-    removalEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
+  /** Postpones a reduction, also for a dominant key, until the new load is known. */
+  void onLoadMoved() {
+    moveEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
   }
 
   /**
@@ -195,7 +195,7 @@ final class WeightController {
       boolean mayBeTransient = isFirst && lastingPeriodCount < LASTING_PERIOD_COUNT;
       if (((isSettling || mayBeTransient) && !isSaturated)
           || (periodCount < reliefEndPeriod && !hasDominantKey)
-          || periodCount < removalEndPeriod
+          || periodCount < moveEndPeriod
           || !isWithinShedLimit(newFraction, fleet)
           || !(ignoresPeerLoad || havePeersSpareCpu(newFraction, fleet))) {
         return Decision.KEEP;

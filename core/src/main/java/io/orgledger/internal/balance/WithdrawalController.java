@@ -13,8 +13,13 @@ final class WithdrawalController {
 
   private static final int MAX_PERIOD_COUNT = 320;
 
-  /** The other members then get a seventh more requests. A smaller fleet has no withdrawal. */
-  private static final double MAX_WITHDRAWN_SHARE = 1.0 / 8;
+  /** A smaller fleet has no withdrawal, since the other members would get too many requests. */
+  private static final double MAX_OWN_SHARE = 1.0 / 8;
+
+  /** A sixth of the reference machines lost much of their CPU time at once. */
+  private static final double MAX_WITHDRAWN_SHARE = 1.0 / 5;
+
+  private static final double MAX_RETAINED_WITHDRAWN_SHARE = 1.0 / 4;
 
   /** Of four. The gossiped share is too late for an overload that reaches all members at once. */
   private static final int MAX_BACKLOGGED_NEIGHBOR_COUNT = 1;
@@ -42,6 +47,7 @@ final class WithdrawalController {
         || backloggedNeighborCount > MAX_BACKLOGGED_NEIGHBOR_COUNT
         || !fleet.hasCalmPeers()
         || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_PEER_CPU_PERCENT
+        || fleet.ownShare() > MAX_OWN_SHARE
         || withdrawnShare + fleet.ownShare() > MAX_WITHDRAWN_SHARE) {
       return false;
     }
@@ -65,7 +71,7 @@ final class WithdrawalController {
    */
   void finishPeriod(WeightController.Fleet fleet, double withdrawnShare) {
     if (isWithdrawn()) {
-      boolean isNeeded = fleet.hasDelayedPeers() || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_RETAINED_PEER_CPU_PERCENT || withdrawnShare > 2 * MAX_WITHDRAWN_SHARE;
+      boolean isNeeded = fleet.hasDelayedPeers() || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_RETAINED_PEER_CPU_PERCENT || withdrawnShare > MAX_RETAINED_WITHDRAWN_SHARE;
       remainingPeriodCount = isNeeded ? 0 : remainingPeriodCount - 1;
       periodsSinceReturn = 0;
     } else {

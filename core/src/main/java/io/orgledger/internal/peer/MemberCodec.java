@@ -51,7 +51,7 @@ public final class MemberCodec {
                     key ->
                         KeyAssignmentRecord.newBuilder()
                             .setKeyHash(key.keyHash())
-                            .setLogId(key.logId())
+                            .setLogId(key.logId()).setFailureCount(key.failureCount())
                             .build())
                 .toList())
         .addAllHotKeys(
@@ -99,7 +99,7 @@ public final class MemberCodec {
                 .toList(),
             decodeLoadClass(record.getLoadClass()),
             record.getAssignmentsList().stream()
-                .map(key -> new KeyAssignment(key.getKeyHash(), key.getLogId()))
+                .map(key -> new KeyAssignment(key.getKeyHash(), key.getLogId(), key.getFailureCount()))
                 .toList());
   }
 

@@ -5,5 +5,6 @@ package io.orgledger.internal.placement;
  * wave of gossip moves the key and its requests.
  *
  * @param logId the primary log of the successor
+ * @param failureCount the consecutive holders so far that could not serve the key without a delay
  */
-public record KeyAssignment(long keyHash, long logId) {}
+public record KeyAssignment(long keyHash, long logId, int failureCount) {}

@@ -1,5 +1,10 @@
 package io.orgledger.internal.balance;
 
+import io.orgledger.internal.placement.LoadClass;
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.Member;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.balance.RequestCounter.KeyRate;
@@ -36,7 +41,7 @@ class KeyPinsTest {
         /* isDelayed= */ false);
 
     assertThat(pins.assignAllKeys(SUCCESSORS))
-        .containsExactly(new KeyAssignment(1, 21), new KeyAssignment(2, 22));
+        .containsExactly(new KeyAssignment(1, 21, 0), new KeyAssignment(2, 22, 0));
     assertThat(pins.getPinnedKeyHashes()).containsExactly(3L);
   }
 
@@ -55,22 +60,38 @@ class KeyPinsTest {
 
   @Test
   void movesAdoptedKeyOnlyForDelay() {
-    pins.adoptKey(KEY_HASH);
-    runPeriods(11, 9000, /* isDelayed= */ false);
+    pins.adoptKey(new KeyAssignment(KEY_HASH, 1, 6));
+    runPeriods(5, 9000, /* isDelayed= */ false);
 
     assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ false)).isEmpty();
     assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true)).hasSize(1);
   }
 
-  @Test
-  void keepsAdoptedKeyForSixtyPeriodsIfItHasAlwaysCausedDelay() {
-    pins.adoptKey(KEY_HASH);
+  @ParameterizedTest
+  @CsvSource({"0, 5, 1", "1, 10, 2", "6, 320, 7", "7, 320, 7", "-1, 5, 1"})
+  void doublesTheStayForEachHolderThatTheKeyHasAlwaysDelayed(int failureCount, int periodCount, int expectedFailureCount) {
+    pins.adoptKey(new KeyAssignment(KEY_HASH, 1, failureCount));
 
-    runPeriods(59, 90_000, /* isDelayed= */ true);
+    runPeriods(periodCount - 1, 90_000, /* isDelayed= */ true);
     assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true)).isEmpty();
 
     runPeriods(1, 90_000, /* isDelayed= */ true);
-    assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true)).hasSize(1);
+    assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true)).containsExactly(new KeyAssignment(KEY_HASH, 21, expectedFailureCount));
+  }
+
+  @Test
+  void endsAssignmentOnceItsSuccessorHasPinnedTheKey() {
+    runPeriods(1, 9000, /* isDelayed= */ true);
+    assertThat(pins.assignAllKeys(SUCCESSORS)).hasSize(1);
+    Member successor = new Member(21, "b", 1, "host:1", Member.State.JOINED);
+
+    pins.closeAssignments(successor);
+    assertThat(pins.getAssignments()).hasSize(1);
+
+    pins.closeAssignments(successor.withAdvertisement(new Advertisement(1, 1, 1, List.of(KEY_HASH), List.of(), LoadClass.NORMAL)));
+    runPeriods(1, 9000, /* isDelayed= */ true);
+    assertThat(pins.getAssignments()).isEmpty();
+    assertThat(pins.getPinnedKeyHashes()).isEmpty();
   }
 
   private void runPeriods(int count, int requestsPerSecond, boolean isDelayed) {

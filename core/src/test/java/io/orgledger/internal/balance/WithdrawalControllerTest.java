@@ -22,7 +22,7 @@ class WithdrawalControllerTest {
     "7, 1, 50, 0, 0, false",
     "100, 11, 50, 0, 0, false",
     "100, 1, 71, 0, 0, false",
-    "100, 1, 50, 0.12, 0, false",
+    "100, 1, 50, 0.195, 0, false",
     "100, 1, 50, 0, 2, false"
   })
   void withdrawsOnlyIfPeersCanTakeTheRequests(

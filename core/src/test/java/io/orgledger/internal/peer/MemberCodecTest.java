@@ -55,7 +55,7 @@ class MemberCodecTest {
             List.of(4L),
             List.of(new HotKey(5, 6)),
             loadClass,
-            List.of(new KeyAssignment(7, 8)));
+            List.of(new KeyAssignment(7, 8, 9)));
 
     assertThat(MemberCodec.fromRecord(MemberCodec.toRecord(advertisement)))
         .isEqualTo(advertisement);

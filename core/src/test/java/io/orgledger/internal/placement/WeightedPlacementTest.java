@@ -86,7 +86,7 @@ class WeightedPlacementTest {
   void placesAssignedKeysOnTheirSuccessorUntilItDrains() {
     List<Long> hashes = LongStream.of(KEY_HASHES).limit(20).boxed().toList();
     List<KeyAssignment> assignments =
-        hashes.stream().map(hash -> new KeyAssignment(hash, 3)).toList();
+        hashes.stream().map(hash -> new KeyAssignment(hash, 3, 0)).toList();
     View earlier = createView(1, 1, 1, 1);
     List<Member> members = new ArrayList<>(earlier.getMembers());
     var advertisement =
