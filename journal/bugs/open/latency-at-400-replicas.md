@@ -1,7 +1,8 @@
 # Latency at 400 replicas with HTTP and Zipf keys
 
 [One run](../../measurements/separate-machines-0.3.md) had exact totals and no failed write. But its steady p99 was 340 ms, and its handoff p99 4.9 s, against targets of 110 and 130 ms. At 100 replicas the same load had 128 and 170 ms.
-No cause is traced, and no test reproduces it. The logs and counters show:
+The simulator now reproduces the refusals, the handoff tail and the moves by weight, and [dominant-keys.md](../../decisions/ownership/dominant-keys.md) and [withdrawal.md](../../decisions/ownership/withdrawal.md) remove them there (`UnevenFleetTest`).
+That run's raw logs are lost, so it is not proven that it had those causes. Its report and counters showed:
 
 - **Moves without a restart make the handoff tail.** Drains and joins had 399 and 475 ms. The logs have 181 changes of a weight, and 65,949 keys moved for that or for a seal during the deploy.
 - **Refusals came in two bursts**, at seconds 32 to 36 and 106 to 111 of the run, with a fleet p99 of up to 1.5 s. A move of a hot key is the suspect.

@@ -72,4 +72,5 @@ That holder needs 55% of a core here. With a busy loop on the same core, among e
 - **Only a `SPARE` overlay peer as the successor.** One holder had none for 14 s, and halved its weight instead. Other `SPARE` members now follow the overlay peers, and a delayed holder accepts `NORMAL` ones.
 - **Moving at 82% of a core.** That moved the key from a fast machine to a median one. The load now counts only during a withdrawal.
 - **No busy successor at a drain.** On a shared machine no peer qualified, and the key moved at the drain's pace, with a handoff p99 of 926 ms.
-- **Skipping overlay peers that seemed to have a backlog, and a stay of 60 s.** At 400 simulated replicas the hottest key went to a machine with 1.8 times the median cost, and all its writes were slow from then on. The probable cause: a saturated holder reads its peers' acks late, and so chose among members whose loads it did not know.
+- **A stay of 60 s for a key that its successor never served without a delay.** At 400 simulated replicas the hottest key went to a machine with 1.8 times the median cost, two seconds after the load began, and all its writes were slow from then on.
+  Wrong guess: that the holder had chosen among members whose loads it did not know. It chose the same machine after that was excluded. The probable cause is a load report from before the step.
