@@ -52,6 +52,9 @@ That has run only in the simulator, with pauses of 60 ms.
 | 2 | With pins; the load balancer ignores withdrawals | 122 | 4,796 | 0 |
 | 2 | With pins and withdrawals | 101 | 1,387 | 0 |
 
+With 400 replicas, their own Zipf keys (50 for each replica), no history and 0.7 times the costs, the p99 of seconds 16 to 40 was 118 ms. No key moved, and 22 to 44 replicas were withdrawn.
+The load began as one step, and the hottest key needed two moves and 14 s to reach a fast machine, with 52,000 refusals. An earlier build, with a bound of an eighth, had a p99 of 600 to 970 ms from second 30 on. That was not traced; the bound is the suspect.
+
 After the loss of a third of 48 replicas, the first second's p99 was 1,217 ms before and 1,191 ms after.
 
 ## Not changed

@@ -182,10 +182,13 @@ public final class Advertiser {
             .build();
     LoadClass previousClass = loadClass;
     // Without its requests a slow machine would look spare, also just after its return.
-    loadClass = withdrawals.isWithdrawn() ? loadClass : classifier.finishPeriod(
-            period,
-            fleet.computeMedian(LoadReport::getCpuPercent),
-            fleet.computeMedian(LoadReport::getQueueDelayMicros));
+    loadClass =
+        withdrawals.isWithdrawn()
+            ? loadClass
+            : classifier.finishPeriod(
+                period,
+                fleet.computeMedian(LoadReport::getCpuPercent),
+                fleet.computeMedian(LoadReport::getQueueDelayMicros));
     if (loadClass == LoadClass.BUSY && previousClass != LoadClass.BUSY) {
       weights.onBecameBusy();
     }

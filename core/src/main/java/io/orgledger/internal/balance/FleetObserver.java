@@ -52,7 +52,11 @@ final class FleetObserver {
             overlay.getPeers().stream().sorted(Comparator.comparingInt(this::estimateLoadPercent)),
             overlay.listSuccessors(Integer.MAX_VALUE).stream()
                 .filter(peer -> peer.advertisement().loadClass() == LoadClass.SPARE))
-        .filter(peer -> peer.isPrimary() && isServingFully(peer) && peer.advertisement().pinnedKeyHashes().isEmpty())
+        .filter(
+            peer ->
+                peer.isPrimary()
+                    && isServingFully(peer)
+                    && peer.advertisement().pinnedKeyHashes().isEmpty())
         .filter(peer -> peer.advertisement().loadClass().compareTo(maxClass) <= 0)
         .sorted(Comparator.comparing(peer -> peer.advertisement().loadClass()))
         .map(Member::logId)

@@ -1,15 +1,15 @@
 package io.orgledger.internal.balance;
 
-import io.orgledger.internal.placement.Member;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.orgledger.internal.balance.RequestCounter.KeyRate;
 import io.orgledger.internal.placement.KeyAssignment;
+import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -23,7 +23,8 @@ final class KeyPins {
   private static final int DOMINANT_RATE_FACTOR = 2;
 
   /**
-   * A pin lasts this long after its key's rate has fallen to a peer's, since an overloaded thread may read no request for seconds. An assignment lasts at most as long.
+   * A pin lasts this long after its key's rate has fallen to a peer's, since an overloaded thread
+   * may read no request for seconds. An assignment lasts at most as long.
    */
   private static final int RETENTION_PERIOD_COUNT = 10;
 
@@ -93,7 +94,10 @@ final class KeyPins {
 
   /** Ends the assignments that {@code member} has adopted, so that it can assign those keys. */
   void closeAssignments(Member member) {
-    openAssignments.removeIf(assignment -> assignment.logId() == member.logId() && member.advertisement().pinsKey(assignment.keyHash()));
+    openAssignments.removeIf(
+        assignment ->
+            assignment.logId() == member.logId()
+                && member.advertisement().pinsKey(assignment.keyHash()));
   }
 
   void finishPeriod(List<KeyRate> busiestKeys, int peerRequestsPerSecond, boolean isDelayed) {
@@ -117,7 +121,8 @@ final class KeyPins {
 
   private void addPin(long keyHash, Pin pin) {
     if (pinsByKeyHash.size() < MAX_PIN_COUNT
-        && expiryPeriodsByAssignment.keySet().stream().noneMatch(assignment -> assignment.keyHash() == keyHash)) {
+        && expiryPeriodsByAssignment.keySet().stream()
+            .noneMatch(assignment -> assignment.keyHash() == keyHash)) {
       pinsByKeyHash.putIfAbsent(keyHash, pin);
     }
   }
@@ -136,7 +141,8 @@ final class KeyPins {
   }
 
   private boolean hasSettled(Pin pin) {
-    return pin.countFailures() == 0 || periodCount - pin.startPeriod >= MIN_STAY_PERIOD_COUNT << pin.failureCount;
+    return pin.countFailures() == 0
+        || periodCount - pin.startPeriod >= MIN_STAY_PERIOD_COUNT << pin.failureCount;
   }
 
   private List<KeyAssignment> assignKeys(List<Long> successorLogIds, Predicate<Pin> filter) {
@@ -144,7 +150,8 @@ final class KeyPins {
     Iterator<Long> successors = successorLogIds.iterator();
     for (var entry : List.copyOf(pinsByKeyHash.entrySet())) {
       if (successors.hasNext() && filter.test(entry.getValue())) {
-        assignments.add(new KeyAssignment(entry.getKey(), successors.next(), entry.getValue().countFailures()));
+        assignments.add(
+            new KeyAssignment(entry.getKey(), successors.next(), entry.getValue().countFailures()));
       }
     }
     for (KeyAssignment assignment : assignments) {

@@ -1,6 +1,7 @@
 package io.orgledger.internal.balance;
 
 import io.orgledger.internal.proto.LoadReport;
+
 /**
  * Decides when a replica with a backlog asks its load balancer for no requests, and keeps its keys.
  * In a large fleet it forwards nearly all of those requests, which costs it three times the CPU of
@@ -67,11 +68,15 @@ final class WithdrawalController {
   }
 
   /**
-   * Ends the withdrawal early if the peers are delayed or busy, or too many members have withdrawn at once.
+   * Ends the withdrawal early if the peers are delayed or busy, or too many members have withdrawn
+   * at once.
    */
   void finishPeriod(WeightController.Fleet fleet, double withdrawnShare) {
     if (isWithdrawn()) {
-      boolean isNeeded = fleet.hasDelayedPeers() || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_RETAINED_PEER_CPU_PERCENT || withdrawnShare > MAX_RETAINED_WITHDRAWN_SHARE;
+      boolean isNeeded =
+          fleet.hasDelayedPeers()
+              || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_RETAINED_PEER_CPU_PERCENT
+              || withdrawnShare > MAX_RETAINED_WITHDRAWN_SHARE;
       remainingPeriodCount = isNeeded ? 0 : remainingPeriodCount - 1;
       periodsSinceReturn = 0;
     } else {

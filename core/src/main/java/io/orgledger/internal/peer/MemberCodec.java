@@ -51,7 +51,8 @@ public final class MemberCodec {
                     key ->
                         KeyAssignmentRecord.newBuilder()
                             .setKeyHash(key.keyHash())
-                            .setLogId(key.logId()).setFailureCount(key.failureCount())
+                            .setLogId(key.logId())
+                            .setFailureCount(key.failureCount())
                             .build())
                 .toList())
         .addAllHotKeys(
@@ -99,7 +100,9 @@ public final class MemberCodec {
                 .toList(),
             decodeLoadClass(record.getLoadClass()),
             record.getAssignmentsList().stream()
-                .map(key -> new KeyAssignment(key.getKeyHash(), key.getLogId(), key.getFailureCount()))
+                .map(
+                    key ->
+                        new KeyAssignment(key.getKeyHash(), key.getLogId(), key.getFailureCount()))
                 .toList());
   }
 

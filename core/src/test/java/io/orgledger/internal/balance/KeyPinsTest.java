@@ -1,16 +1,16 @@
 package io.orgledger.internal.balance;
 
-import io.orgledger.internal.placement.LoadClass;
-import io.orgledger.internal.placement.Advertisement;
-import io.orgledger.internal.placement.Member;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.balance.RequestCounter.KeyRate;
+import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.KeyAssignment;
+import io.orgledger.internal.placement.LoadClass;
+import io.orgledger.internal.placement.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeyPinsTest {
   private static final long KEY_HASH = 7;
@@ -69,14 +69,16 @@ class KeyPinsTest {
 
   @ParameterizedTest
   @CsvSource({"0, 5, 1", "1, 10, 2", "6, 320, 7", "7, 320, 7", "-1, 5, 1"})
-  void doublesTheStayForEachHolderThatTheKeyHasAlwaysDelayed(int failureCount, int periodCount, int expectedFailureCount) {
+  void doublesTheStayForEachHolderThatTheKeyHasAlwaysDelayed(
+      int failureCount, int periodCount, int expectedFailureCount) {
     pins.adoptKey(new KeyAssignment(KEY_HASH, 1, failureCount));
 
     runPeriods(periodCount - 1, 90_000, /* isDelayed= */ true);
     assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true)).isEmpty();
 
     runPeriods(1, 90_000, /* isDelayed= */ true);
-    assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true)).containsExactly(new KeyAssignment(KEY_HASH, 21, expectedFailureCount));
+    assertThat(pins.assignMovableKeys(SUCCESSORS, /* isDelayed= */ true))
+        .containsExactly(new KeyAssignment(KEY_HASH, 21, expectedFailureCount));
   }
 
   @Test
@@ -88,7 +90,9 @@ class KeyPinsTest {
     pins.closeAssignments(successor);
     assertThat(pins.getAssignments()).hasSize(1);
 
-    pins.closeAssignments(successor.withAdvertisement(new Advertisement(1, 1, 1, List.of(KEY_HASH), List.of(), LoadClass.NORMAL)));
+    pins.closeAssignments(
+        successor.withAdvertisement(
+            new Advertisement(1, 1, 1, List.of(KEY_HASH), List.of(), LoadClass.NORMAL)));
     runPeriods(1, 9000, /* isDelayed= */ true);
     assertThat(pins.getAssignments()).isEmpty();
     assertThat(pins.getPinnedKeyHashes()).isEmpty();
