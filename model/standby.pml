@@ -8,8 +8,9 @@
  * start, and replica 1 may join at any time. A step that reads and later writes stands for a process that pauses between.
  * The closed time (closure.pml), delayed puts (upload.pml, archive.pml) and imports are not modeled.
  *
- * Key 0 may be unreadable for a while, so that it is stored as missing. The model assumes that a replica whose log was
- * sealed before it knew of the standby saves no write in a head afterwards.
+ * Key 0 may be unreadable for a while, so that it is stored as missing. Replica 1 may be sealed before it knows of the
+ * standby, with a head put in flight. The model assumes that this put does not land after the fence, and a lossy promotion
+ * may lack its write (docs/known-issues.md).
  *
  * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
  */
@@ -34,8 +35,8 @@
 #define CUT (shipped[0] < shipped[1] -> shipped[0] : shipped[1])
 
 /* The primary. Sets of writes are bit masks. */
-byte now, closed, writes[2], archived, erasure_time;
-bool is_registered, has_join_fence, is_member[2], is_open[2], knows_standby[2];
+byte now, closed, writes[2], archived, erasure_time, late_write;
+bool is_registered, has_join_fence, has_delayed_put, is_member[2], is_open[2], knows_standby[2];
 
 /* The standby. */
 byte shipped[2], applied[2], inbox, heads[2];
@@ -49,6 +50,7 @@ inline save_write(key, has_record) {
   now++;
   writes[key] = writes[key] | BIT(now);
   archived = archived | (has_record -> BIT(now) : 0);
+  has_delayed_put = has_delayed_put && key != 1; /* A later round has changed the head's ETag. */
   assert(!is_lossless)
 }
 
@@ -80,8 +82,13 @@ proctype replica(byte id) {
        is_open[id] && now < MAX_TIME && HEAD_MAY_SAVE ->
        save_write(1, false)
      }
+  :: d_step { id == 1 && is_open[id] && !knows_standby[id] -> is_open[id] = false; has_delayed_put = true }
+  :: d_step { /* The delayed put lands. Its write enqueues no outbox entry (rule 22). */
+       id == 1 && has_delayed_put && !has_join_fence && now < MAX_TIME ->
+       save_write(1, false); late_write = BIT(now)
+     }
   :: d_step { /* The first attempt of an outbox entry that the latest write has enqueued. */
-       is_open[id] && now > 0 && MAY_DELIVER ->
+       is_open[id] && now > 0 && BIT(now) != late_write && MAY_DELIVER ->
        charged = charged | BIT(now)
      }
   :: d_step { /* The archive drops the records before the erasure, which then completes. */
@@ -160,14 +167,17 @@ proctype promotion() {
 #ifndef MUTANT_FREEZE_BEFORE_LAST_RECORDS
      CUT == now;
 #endif
-     d_step { is_frozen = true; is_lossless = true }
+     d_step { is_frozen = true; is_lossless = true };
+#ifndef MUTANT_NO_HEAD_WRITE_SEARCH
+     heads[1] = heads[1] | late_write
+#endif
   :: is_frozen = true
   fi;
   applied[0] >= CUT && applied[1] >= CUT && !is_missing;
   is_promoted = true;
   do
   :: d_step {
-       assert((heads[0] | heads[1]) == UP_TO((is_lossless -> now : CUT)));
+       assert((heads[0] | heads[1] | (is_lossless -> 0 : late_write & UP_TO(CUT))) == UP_TO((is_lossless -> now : CUT)));
        assert((charged & ~(heads[0] | heads[1])) == 0);
 #ifdef REACH_LOST_WRITE
        assert(CUT == now);

@@ -82,9 +82,24 @@ With the load kept, seeds 1013 and 1183 of 200 did not complete their erasures i
 
 After a lossy promotion, `RepeatedEdits` took every edit in a pause for one that a restore repeats, and failed the job's run. It guards against a charge that the restored cluster lacks, which rule 57 excludes, so it now applies only after an import.
 
+## A head write after the first copy
+
+A log that is sealed before the registration never acknowledges it, and its takeover's head put can land after the key's first copy. If no replica then took the key, no log had the write, and a promotion reported `lossless` without it.
+`ReplicationScenarioTest` reproduces this with the key in a sealed log, and with a key that an open log has released.
+
+The ended round's log lists such a key until an acquire is saved (rules 9 and 49). So after the fence and before the freeze, `HeadWriteSearch` reads the heads of the listed keys, and puts a copy request for each that has a later round and records. The path of imports does the rest.
+
+| Option | Result |
+| --- | --- |
+| Read the head of every listed key | One get for each held key, while the fleet is down |
+| Skip the unreleased keys of logs that were open when the promotion began (chosen) | A running fleet adds one listing, one get for each root, and one for each key in transit. An attempt that begins after the logs are sealed reads all their keys' heads, 256 at a time. Neither is timed |
+| Repeat the first copy once the listing ends | Without a holder, the listing never ends |
+| Replace the primary's head at the first copy, so that the delayed put fails | Would cover a lossy promotion too, but adds a writer of heads to the fencing protocol. Not tried |
+
 ## Open
 
-- A head write is missed if its log was sealed before it knew of the standby, its put lands after the key's first copy, and the key has no holder from the seal until the promotion. The ended round's custodian offers the key, so no replica may be able to take it in all that time. A read of the root after each such put would close this, and cost every takeover's first write a round trip.
+- A replica whose log was sealed before it knew of the standby can still save a head write. A lossy promotion lacks it if the key has had no holder since, although the cut may be later. A lossless one can lack it if the put lands after the promotion has begun, which needs a replica that has neither read `cluster` nor noticed its seal since the registration, or a put delayed for that long. A read of the root after each such put would keep these writes from being acknowledged, and cost every takeover's first write a round trip.
+- The standby's archive has no record of a head write that a promotion has copied, as for an import.
 - A copy waits for a key's time, and blocks the other work on keys. If a replica whose clock and whose store's clock were ahead took an imported key and crashed at once, that lasts until the key's next write.
 - The primary's archive must be readable. A damaged file there stops a standby that has not copied it.
 - Request ids expire in a standby only when their key changes.

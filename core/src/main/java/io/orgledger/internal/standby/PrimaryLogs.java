@@ -10,7 +10,7 @@ import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -41,20 +41,22 @@ final class PrimaryLogs {
                     .toList()));
   }
 
-  /** Reports whether one of {@code logIds} can still save a write. */
-  void findOpenLog(List<Long> logIds, Consumer<Boolean> callback) {
-    Set<LogState> states = EnumSet.noneOf(LogState.class);
+  /** Passes on those of {@code logIds} that can still save a write. */
+  void findOpenLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
+    Set<Long> openLogIds = new HashSet<>();
     runForEach(
         logIds,
         (logId, onRead) ->
             sealer.readRoot(
                 logId,
                 stored -> {
-                  states.add(stored.root().getState());
+                  if (stored.root().getState() == LogState.LOG_STATE_OPEN) {
+                    openLogIds.add(logId);
+                  }
                   onRead.run();
                 },
                 replication::fail),
-        () -> callback.accept(states.contains(LogState.LOG_STATE_OPEN)));
+        () -> callback.accept(openLogIds));
   }
 
   /**
@@ -74,8 +76,11 @@ final class PrimaryLogs {
                         () -> callback.accept(logIds))));
   }
 
-  /** Archives the records that only the roots of the ended {@code logIds} have (safety rule 50). */
-  void archiveLogs(List<Long> logIds, Runnable onArchived) {
+  /**
+   * Archives the records that only the roots of the ended {@code logIds} have (safety rule 50), and
+   * passes each log to {@code headWrites}.
+   */
+  void archiveLogs(List<Long> logIds, HeadWriteSearch headWrites, Runnable onArchived) {
     var archiver =
         new SealedLogArchiver(
             replication.scheduler,
@@ -93,12 +98,15 @@ final class PrimaryLogs {
                     result -> {
                       if (!(result instanceof LogReader.Records records)) {
                         replication.fail(((LogReader.Unreadable) result).reason());
-                      } else if (LogTrim.needsArchival(records.image().getRoot())) {
-                        LogImage image = records.image();
+                        return;
+                      }
+                      LogImage image = records.image();
+                      Runnable search = () -> headWrites.searchLog(image, onDone);
+                      if (LogTrim.needsArchival(image.getRoot())) {
                         archiver.archiveLog(
-                            image.getRoot(), image.getEtag(), image::hasSavedWrite, onDone);
+                            image.getRoot(), image.getEtag(), image::hasSavedWrite, search);
                       } else {
-                        onDone.run();
+                        search.run();
                       }
                     }),
         onArchived);

@@ -14,6 +14,7 @@ import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Standbys;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Marks the standby as promoting, which the primary's replicas poll.
- *   <li>If it has the primary: fences it, and ships its last records.
+ *   <li>If it has the primary: fences it, requests copies of the writes that only heads have, and
+ *       ships its last records.
  *   <li>Freezes the cut.
  *   <li>Applies the inbox up to the cut, and closes it.
  *   <li>Marks the standby as promoted, which lets replicas start.
@@ -97,28 +99,28 @@ public final class Promotion {
         progress.getPhase() == Phase.PHASE_REGISTERED
             || progress.getPhase() == Phase.PHASE_FOLLOWING;
     String refusal = Registrar.findRefusal(primary, standby, wasRegistered);
-    var logs = new PrimaryLogs(replication);
-    Runnable fence = () -> markPromoting(() -> fencePrimary(logs));
     if (refusal != null) {
       replication.fail(refusal);
-    } else if (Progress.isSeeded(progress) || primary.hasSuccessor()) {
-      fence.run();
-    } else {
-      // The fleet would be down for the whole copy, and its heads could still save writes.
-      logs.listLogs(
-          logIds ->
-              logs.findOpenLog(
-                  logIds,
-                  isRunning -> {
-                    if (isRunning) {
-                      replication.fail(
-                          "the standby has not had a copy of all keys yet: wait until 'orgledger replicate' reports"
-                              + " 'following', or drain the primary's replicas");
-                    } else {
-                      fence.run();
-                    }
-                  }));
+      return;
     }
+    var logs = new PrimaryLogs(replication);
+    logs.listLogs(
+        logIds ->
+            logs.findOpenLogs(
+                logIds,
+                openLogIds -> {
+                  if (openLogIds.isEmpty()
+                      || Progress.isSeeded(progress)
+                      || primary.hasSuccessor()) {
+                    markPromoting(() -> fencePrimary(logs, openLogIds));
+                  } else {
+                    // The fleet would be down for the whole copy, and its heads could still save
+                    // writes.
+                    replication.fail(
+                        "the standby has not had a copy of all keys yet: wait until 'orgledger replicate' reports"
+                            + " 'following', or drain the primary's replicas");
+                  }
+                }));
   }
 
   private void markPromoting(Runnable onMarked) {
@@ -131,7 +133,7 @@ public final class Promotion {
         onMarked);
   }
 
-  private void fencePrimary(PrimaryLogs logs) {
+  private void fencePrimary(PrimaryLogs logs, Set<Long> openLogIds) {
     replication.updatePrimaryCluster(
         primary ->
             primary.hasSuccessor() ? primary : primary.toBuilder().setSuccessor(standby).build(),
@@ -145,11 +147,12 @@ public final class Promotion {
               logIds ->
                   updateOrigin(
                       origin -> origin.setIsPrimaryFenced(true),
-                      () -> shipLastRecords(primary, logs, logIds)));
+                      () -> shipLastRecords(primary, logs, logIds, openLogIds)));
         });
   }
 
-  private void shipLastRecords(ClusterRecord primary, PrimaryLogs logs, List<Long> logIds) {
+  private void shipLastRecords(
+      ClusterRecord primary, PrimaryLogs logs, List<Long> logIds, Set<Long> openLogIds) {
     if (Progress.isFrozen(replication.getProgress())) {
       finishPartitions();
       return;
@@ -161,6 +164,7 @@ public final class Promotion {
                 primary, () -> settings.copyClock(() -> freezeCut(Phase.PHASE_FROZEN_LOSSLESS)));
     logs.archiveLogs(
         logIds,
+        new HeadWriteSearch(replication, openLogIds),
         () ->
             ArchiveListing.readLatestTime(
                 replication.scheduler,

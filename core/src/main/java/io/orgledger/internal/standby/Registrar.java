@@ -114,10 +114,10 @@ public final class Registrar {
 
   /** A copy must follow the last write that its records could lack (safety rule 53). */
   private void checkAcknowledgements(ArchiveListing listing, Runnable onDone) {
-    logs.findOpenLog(
+    logs.findOpenLogs(
         listing.listUnacknowledgedLogs(standby.getClusterId()),
-        hasOpenLog -> {
-          if (hasOpenLog) {
+        openLogIds -> {
+          if (!openLogIds.isEmpty()) {
             onDone.run();
           } else {
             advancePhase(Phase.PHASE_FOLLOWING, onDone);

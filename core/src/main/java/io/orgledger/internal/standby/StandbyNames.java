@@ -14,7 +14,9 @@ public final class StandbyNames {
 
   private StandbyNames() {}
 
-  /** Returns the prefix, in a primary, of the {@link CopyRequest}s for its imported keys. */
+  /**
+   * Returns the prefix, in a primary, of the {@link CopyRequest}s for its writes without records.
+   */
   public static String getImportPrefix(long standbyId) {
     return "imports/" + HexFormat.of().toHexDigits(standbyId) + "/";
   }

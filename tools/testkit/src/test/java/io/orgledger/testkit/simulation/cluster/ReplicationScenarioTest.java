@@ -11,6 +11,7 @@ import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.standby.Progress;
@@ -24,6 +25,7 @@ import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -33,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -72,11 +75,11 @@ class ReplicationScenarioTest {
     holder = scenario.startReplica("a");
     scenario.saveWrites(holder, 1);
     createStandby();
-    startReplicator();
   }
 
   @Test
   void promotesWithEveryWriteOfReplicaThatReadClusterBeforeRegistration() {
+    startReplicator();
     SimulatedReplica joiner = scenario.cluster.startReplica("b", "b");
     world.waitUntil(joiner::isReady, TIMEOUT);
     world.runFor(Duration.ofMillis(500));
@@ -88,6 +91,7 @@ class ReplicationScenarioTest {
     scenario.submitWrite(joiner);
     scenario.waitUntil(() -> joiner.holdsKey(KEY));
     joiner.getProcess().crash();
+    assertThat(scenario.getHead().getNewWriteCount()).as("rule 53: writes in the head").isZero();
 
     Promotion.Report report = promoteStandby();
 
@@ -98,7 +102,80 @@ class ReplicationScenarioTest {
   }
 
   @Test
+  void promotesWithHeadWriteThatLandsAfterFirstCopy() {
+    SimulatedReplica taker = scenario.startReplica("b");
+    world.runFor(POLL_INTERVAL);
+    HeldRequest headPut = holdHeadPut(taker);
+    holder.getProcess().crash();
+    scenario.submitWrite(taker);
+    scenario.waitUntil(headPut::isCaptured);
+
+    checkPromotionAfterDelayedPut(taker, headPut, LogState.LOG_STATE_SEALED);
+  }
+
+  @Test
+  void promotesWithDelayedHeadWriteOfKeyThatOpenLogHasReleased() {
+    String preferredName =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "joiner-" + index)
+            .filter(name -> Scenario.findKeys(name, "a").limit(1000).anyMatch(KEY::equals))
+            .findFirst()
+            .orElseThrow();
+    world.runFor(POLL_INTERVAL);
+    // An offer would start the takeover before the write arrives.
+    world
+        .getNetwork()
+        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
+    SimulatedReplica taker = scenario.cluster.startReplica(preferredName, preferredName);
+    HeldRequest headPut = holdHeadPut(taker);
+    world.waitUntil(() -> !holder.holdsKey(KEY), TIMEOUT);
+    scenario.submitWrite(taker);
+    scenario.waitUntil(headPut::isCaptured);
+    blockHeadRequests("a");
+
+    checkPromotionAfterDelayedPut(taker, headPut, LogState.LOG_STATE_OPEN);
+  }
+
+  private void blockHeadRequests(String address) {
+    scenario.store.addRule(
+        request -> request.clientAddress().equals(address) && request.name().equals(HEAD_NAME),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+  }
+
+  /** Holds the next head put of {@code replica}. All other head puts are lost. */
+  private HeldRequest holdHeadPut(SimulatedReplica replica) {
+    scenario.store.addRule(request -> request.isPut(HEAD_NAME), StoreFault.TIME_OUT, Duration.ZERO);
+    return scenario.store.holdNext(
+        request ->
+            request.clientAddress().equals(replica.getAddress()) && request.isPut(HEAD_NAME));
+  }
+
+  /** Seals the log of {@code taker} before the registration, and lands its put after the copy. */
+  private void checkPromotionAfterDelayedPut(
+      SimulatedReplica taker, HeldRequest headPut, LogState custodianState) {
+    long custodianLogId = holder.getLogId();
+    taker.getProcess().crash();
+    // This replica seals and archives the logs, but cannot take the key.
+    blockHeadRequests("c");
+    scenario.startReplica("c");
+    scenario.waitForLogState(taker.getLogId(), LogState.LOG_STATE_SEALED);
+    startReplicator();
+    assertThat(readStandbyVersion()).isEqualTo(1);
+    headPut.release();
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+    world.runFor(POLL_INTERVAL);
+    assertThat(scenario.audit.getRoot(custodianLogId).getState()).isEqualTo(custodianState);
+
+    Promotion.Report report = promoteStandby();
+
+    assertThat(report.origin().getIsLossy()).isFalse();
+    assertThat(readStandbyVersion()).as("rule 53: the standby's version").isEqualTo(2);
+  }
+
+  @Test
   void completesErasureOfMissingKeyOnlyAfterStandby() {
+    startReplicator();
     // The standby loses a version, and cannot copy the key.
     Found firstHead = standby.getObjects().get(HEAD_NAME);
     scenario.saveWrites(holder, 1);
