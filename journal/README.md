@@ -80,7 +80,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [joining](decisions/membership/joining.md) | Which replicas may join | Current |
 | [fleet-size](decisions/membership/fleet-size.md) | Joins, mass starts, probes, the ingest and gossip at 400 and 1,000 replicas | Current |
 | [partitions-and-overload](decisions/membership/partitions-and-overload.md) | Faster partitions, and no seals under overload | Current |
-| [peer-keys](decisions/membership/peer-keys.md) | Peers authenticate without a secret in the bucket | Extended by [peer-tls](decisions/membership/peer-tls.md) |
+| [peer-keys](decisions/membership/peer-keys.md) | Peers authenticate without a secret in the bucket | Extended by [peer-tls](decisions/membership/peer-tls.md) and [fleet-size](decisions/membership/fleet-size.md#peer-keys) |
 | [peer-tls](decisions/membership/peer-tls.md) | Peers use TLS with certificates that are pinned through the bucket | Current |
 | [peer-transport](decisions/membership/peer-transport.md) | Peer connections that recover quickly from a partition | Current |
 | [slow-replica](decisions/membership/slow-replica.md) | A replica that is too slow after a mass failure | Its withdrawal of a joiner is superseded by [transfer-scheduler](decisions/ownership/transfer-scheduler.md) |
@@ -130,7 +130,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [load-classes](decisions/ownership/load-classes.md) | Relays, streams and merges go to members with spare CPU; hot keys at 400 replicas | Current |
 | [dominant-keys](decisions/ownership/dominant-keys.md) | The busiest keys are pinned, and their holders select their successors | Current |
 | [withdrawal](decisions/ownership/withdrawal.md) | A replica with a backlog sheds HTTP requests before keys; stolen time in the simulator | Current |
-| [weights](decisions/ownership/weights.md) | Weighted placement, and a slow replica that lowers its own weight | Current |
+| [weights](decisions/ownership/weights.md) | Weighted placement, and a slow replica that lowers its own weight | Extended by [withdrawal](decisions/ownership/withdrawal.md) and [dominant-keys](decisions/ownership/dominant-keys.md) |
 | [takeover-prefetch](decisions/ownership/takeover-prefetch.md) | Takeovers prefetch during the seal wait | Current |
 | [transfer-scheduler](decisions/ownership/transfer-scheduler.md) | Member states, and one scheduler for all moves | Current |
 
