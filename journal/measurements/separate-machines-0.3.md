@@ -21,6 +21,7 @@ That run showed that the network caused it. Questions 4 and 5 therefore use two-
 Two more questions followed run E. **7. Where do a write and a failover wait on a real network, with cores that the host withholds?** One machine has neither.
 48 replicas with the reference scale's hottest key answer it, and show whether two replicas can share a four-core machine, which starts a large fleet sooner.
 **8. Do the fixes for E's causes hold at the reference scale?** Hot keys, a joiner's connections and the takeover of a third all grow with the fleet, so that needs 400 replicas, once.
+That run could not be measured, so the same question went to 100 replicas, the largest fleet that was still available.
 
 ## Method
 
