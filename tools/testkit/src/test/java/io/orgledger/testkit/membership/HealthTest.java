@@ -514,7 +514,11 @@ class HealthTest {
       hotKeyIndex++;
     }
 
-    for (int count = 0; count < 6000; count++) {
+    // The first trial begins at a random time, and the load continues for 12 s after it.
+    for (int count = 0, endCount = 6000; count < endCount; count++) {
+      if (count < 30_000 && faulty.getMetric("health_trials_total") == 0) {
+        endCount++;
+      }
       loaded.submitWrite(loaded.replicas.get(count % 3), hotKeyIndex);
       loaded.world.runFor(Duration.ofMillis(2));
     }
