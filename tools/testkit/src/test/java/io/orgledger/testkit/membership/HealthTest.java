@@ -516,7 +516,8 @@ class HealthTest {
 
     // The first trial begins at a random time, and the load continues for 12 s after it.
     for (int count = 0, endCount = 6000; count < endCount; count++) {
-      if (count < 30_000 && faulty.getMetric("health_trials_total") == 0) {
+      if (faulty.getMetric("health_trials_total") == 0) {
+        assertThat(count).as("writes before the first trial").isLessThan(30_000);
         endCount++;
       }
       loaded.submitWrite(loaded.replicas.get(count % 3), hotKeyIndex);

@@ -38,6 +38,25 @@ class OwnerReadScenarioTest {
     checkReadAtFencedHolder(/* sendsSeal= */ false);
   }
 
+  @Test
+  void servesNoStaleReadFromMemoryJustAfterSeal() {
+    scenario.saveWrites(a, 1);
+    scenario.waitForResponse(scenario.cluster.submitRead(a, KEY, TIMEOUT));
+    a.getProcess().pause();
+    scenario.isolateReplica(a);
+    scenario.cluster.sendSeal(a.getLogId());
+    scenario.saveWrites(b, 1);
+    a.getProcess().resume();
+
+    Call read = scenario.cluster.submitRead(a, KEY, TIMEOUT);
+    scenario.world.runFor(Duration.ofMillis(500));
+
+    assertThat(a.holdsKey(KEY)).isTrue();
+    assertThat(read.isDone()).isFalse();
+    scenario.healAll();
+    assertThat(scenario.waitForResponse(read).getResponse().getVersion()).isEqualTo(2);
+  }
+
   private void checkReadAtFencedHolder(boolean sendsSeal) {
     scenario.saveWrites(a, CHECKPOINTED_WRITE_COUNT);
     scenario.waitForCheckpoint();
