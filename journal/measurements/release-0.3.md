@@ -97,3 +97,19 @@ The same method, alternately, with change history on. The order was 0.2.0 first.
 | Slowest start, s | 2.4 to 2.7 | 3.6 to 4.1 |
 
 The heap figure is an upper bound of the live heap, but is now near the limit of 512 MB. It was not analyzed.
+
+## cf63de5d against 0.2.0, at feature level 2
+
+The same method, alternately. 0.2.0 made the preload by mistake, so cf63de5d almost certainly stayed at feature level 2, without change history, as on the first day after an upgrade. No write failed, and all totals were exact.
+
+| Figure, in ms | 0.2.0 | cf63de5d |
+| --- | --- | --- |
+| Handoff p99 | 209; 186; 199 | 110; 108; 110 |
+| Write p99 before the deploy | 134; 136; 132 | 93; 97; 87 |
+| Write p99 in the deploy | 180; 167; 170 | 103; 101; 103 |
+| Read p99 | 179; 168; 164 | 107; 103; 105 |
+| Slowest write | 680; 758; 635 | 220; 342; 692 |
+| Kill, first second, p99 | 803; 676; 684 | 350; 332; 317 |
+| The same after a third | | 1,606 |
+| Replica CPU per write, µs | 947; 888; 916 | 1,044; 1,017; 1,065 |
+| Heap after a collection, MB | 355; 323; 340 | 377; 347; 348 |

@@ -25,7 +25,7 @@ That run could not be measured, so the same question went to 100 replicas, the l
 
 ## Method
 
-Each figure is from one run of `benchmarks/fleet.sh`, with default settings, a 512 MB heap, `s3-standard`, a day's request ids, and 375 writes/s and 5,000 keys for each replica. Release 0.2.0 did not run on these machines.
+Each figure is from one run of `benchmarks/fleet.sh`; A to E had default settings, a 512 MB heap, `s3-standard`, a day's request ids, and 375 writes/s and 5,000 keys for each replica. Release 0.2.0 did not run on these machines.
 Their traffic passes through user-space tunnels, which use the machine's cores and add a round trip of at least 2 ms. Processors differ by up to a factor of two, and the host took up to half of a machine's time.
 
 Before them, 100 replica processes ran on one machine (81972bed; HTTP, Zipf, 5,000 writes/s, 9 restarts): write p99 94 ms, handoff p99 219 ms, no seal and no fallback.
@@ -75,6 +75,33 @@ In E, two generators recorded histories for 270 s, and `check` found no violatio
 5. **Not answered.** 1,000 replicas [did not start](../bugs/fixed/membership/mass-start-overloads-first-shard.md). At 400, each replica had one peer connection for each other member.
 6. **The network caused B's overload.** The JVM had about a quarter of the core in B, and the same load with a second core gave C. B still shows that a fleet beyond its capacity degrades badly:
    a refusal took 1.7 s at the median, and the backlog outlasted the load by 25 s.
+
+## Runs F to H
+
+All had HTTP and Zipf keys at 5% of their size, a quarter of a day's request ids, and each replica pinned to one core, with a second core for the tunnels. Most replicas shared a four-core machine with one other.
+From G on, the generator avoids a replica that has withdrawn. The machines differ from C's, so the runs do not show the effect of any change.
+
+| Figure, in ms | F: 32 replicas, 40055ea1 | H: 100 replicas, ce3f0da2 |
+| --- | --- | --- |
+| Failed writes; wrong totals | 0; 0 | 0; 0 |
+| p50; p99 before the first fault | 75; 179 | 77; 140 |
+| Restarts, and their write p99 | 7, 182 | 32, 224 |
+| Handoff p99 of the deploy (`--period 20 193`) | Not computed | 274 |
+| Slowest write of the deploy | | 1,966 |
+| Refused attempts; seals without a fault, in the whole run | 0; not checked | 23; 0 |
+| Moves in the deploy without a restart as their cause | | 1,290 |
+| First second after a kill; a pause; a third | 479; 1,581; 1,614 | 565 and 590; 1,360; 3,211 |
+| Dollars per million writes before the first fault, without checkpoints | 0.070 | 0.067 |
+| Restart to ready: median; longest | 5,178; 5,426 | 7,084; 11,111 |
+| Stolen time of the replica machines: median; most | 12%; 42% | 9%; 55% |
+
+F also had 3,000 writes a second to one further key. Its two worst seconds of the deploy, at 1.1 and 1.5 s, had a new replica as their entry, which was ready before it had its connections.
+H waits for them, which is part of its slower start. [Where H's time went](where-the-time-goes.md#100-replicas-on-separate-machines-ce3f0da2).
+
+**G, 400 replicas at ce3f0da2, measured nothing.** Its preload took over twice the planned time, and was stopped with up to four of its 244 partitions unfinished. One replica machine was late for the start.
+The other 398 replicas became ready within 24 s, with their starts spread over 8 s. Then one of the 32 emulators' machines lost 50 to 72% of its time to its host, and all 6,751 logged store failures were that shard's.
+The first write to every key pauses while any write takes over 0.7 s, so it stalled, and the machines' time ran out. 25 replicas gave up their keys as unhealthy for that shard, which was slow for all, and two were sealed as suspected.
+The run was planned with a margin of two minutes, from a rehearsal with two emulators. Among 32, one slow machine was likely.
 
 ## Wrong guesses, and what failed
 

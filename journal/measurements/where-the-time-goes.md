@@ -81,3 +81,57 @@ In percent of its 32 cores, and for the mean replica in percent of one core. Rep
 
 With the default two generator threads, the generator saw a p99 of 901 after the loss of a third, and the replicas only 325. That suggested that most of the failover was the benchmark's own.
 The generator did lag by 210 to 264 ms in those seconds, when every waiting write needs a connection of its own. But it thereby delayed the writes that would have queued in the replicas. With eight threads, its lag was 21 ms, the other keys' p99 fell from 1,106 to 668, and that of the killed replicas' keys only from 1,360 to 1,204.
+
+## 100 replicas on separate machines, ce3f0da2
+
+**This is a quarter of the full size.** A run of 400 [could not be measured](separate-machines-0.3.md#runs-f-to-h), and 100 was the largest fleet that was still available.
+It is run H there: 37,500 single HTTP events a second to 500,000 Zipf keys for 273 s, with 32 restarts, two kills, a pause and the loss of a third. None of its 10.2 million writes failed, and all totals were exact.
+
+### Requests
+
+The limits are those above, plus 2 ms for each of four round trips: to the entry replica, the holder, the stream writer and the store. Those of a failover add the same 8 ms.
+
+| Write | Limit p50; p99 | Measured p50; p99 | Ratio |
+| --- | --- | --- | --- |
+| Steady | 38; 108 | 77; 140 | 2.0; 1.3 |
+| In the deploy | 38; 108 | 89; 224 | 2.3; 2.1 |
+| To a key that changed its owner | 38; 108 | 98; 274 | 2.6; 2.5 |
+| Blocked by a handoff | 72; 163 | 114; 447 | 1.6; 2.7 |
+| To a killed replica's keys, first second | ; 233 | 104; 565, and 118; 590 | ; 2.5 |
+| To a paused replica's keys; the limit includes 1 s of tolerance | ; 1,233 | 121; 1,360 | ; 1.1 |
+| To the keys of a killed third | ; 233 | 1,409; 3,211 | ; 14 |
+
+| Writes | Total | queue | retry | forward | key_wait | batch_wait | stream_travel | slot_wait | segment_put | fallback_wait and root_put | head_put |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady, typical | 71 | 1 | 0 | 6 | 0 | 10 | 4 | 4 | **46** | 0 | 0 |
+| Steady, slowest 1% | 150 | 7 | 0 | 42 | 0 | 14 | 17 | 10 | **59** | 1 | 0 |
+| Deploy, typical | 81 | 1 | 0 | 9 | 0 | 10 | 5 | 5 | **50** | 1 | 0 |
+| Deploy, slowest 1% | 273 | 29 | 0 | **121** | 0 | 18 | 27 | 9 | 61 | 8 | 0 |
+| Deploy, waited for a key, typical | 125 | 3 | 3 | 30 | 20 | 6 | 8 | 6 | **44** | 1 | 4 |
+| The same, slowest 1% | 552 | 28 | 2 | **364** | 63 | 11 | 18 | 7 | 52 | 0 | 7 |
+| A third, first second, waited for a key, typical | 1,461 | 39 | 224 | 210 | **870** | 7 | 7 | 2 | 14 | 0 | 63 |
+| The same, slowest 1% | 3,629 | 48 | 56 | 641 | **2,706** | 21 | 8 | 1 | 9 | 1 | 133 |
+
+### Phases
+
+Times in seconds. The shares are percentages of the machines' cores until 90% had finished. A replica is pinned to half of its machine's cores, and the network's tunnels use any, mostly as system time.
+"Sending" is system and softirq time. The disk took at most 0.2%. An idle replica waits for requests, the store and, in a drain, join or recovery, its own pacing.
+
+| Phase | Replicas | Half | 90% | Last | Limit | Computing | Sending | Stolen | Idle | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Restart until ready | 32 | 7.0 | 9.8 | 11.1 | CPU time: 92% of its core | 40 | 12 | 5 | 44 | Slower machines. The last had 27% stolen, and the next two a full core |
+| Drain of 5,600 keys | 32 | 12.7 | 13.3 | 13.6 | 2.0 | 24 | 27 | 8 | 42 | No tail: all follow their pacing |
+| Join, until its last key | 32 | 85 | 150 | 191 | None | 21 | 22 | 13 | 44 | Pacing on a busy core. Two of the last three had 46% stolen |
+| A survivor has a killed replica's keys | 99 | 1.6 | 2.8 | 3.6† | 0.2 | 21 | 20 | 19 | 40 | More work: 115 keys against a mean of 55, with 40% stolen |
+| The same after a pause | 97 | 2.3 | 2.9 | 4.8 | 1.2 | 20 | 19 | 20 | 41 | 111 keys against 57, with 50% stolen |
+| The same after a third | 68 | 42 | 45 | 46 | 0.8 | 27 | 22 | 20 | 32 | No tail: all are paced at about 60 keys a second |
+
+† The report says 46 s, because one survivor took a single further key that late, during the loss of the third. That was not traced.
+
+### What stands in the way
+
+1. **The tail is on the machines whose host withholds their cores.** The mean replica machine lost 12 to 18% of its time, and single ones over 50% for minutes. In the deploy, two restarted replicas on such machines were the entry of a quarter of the slowest writes,
+   whose `forward` stage was 121 ms against 9. Withdrawals began 185 times, but never in those two after their restart. The likely cause is that only a joined member withdraws, and their joins took three minutes. Nothing repeats a slow forward through another replica.
+2. **Sending costs as much as computing**: about 900 peer messages a second for each replica, and 20% of the machine against 18%. A forward is one packet each way, since 375 writes a second to 99 peers leave nothing to batch. Only callers that know the owner would save them.
+3. **After the loss of a third, writes wait for takeovers**, for up to 2.7 s. [saturated-survivors.md](../decisions/ownership/saturated-survivors.md) has the profile and the next design.
+4. **The handoff itself is not the tail.** Keys that did not move had a p99 of 223 ms in the deploy, against 274.

@@ -12,3 +12,5 @@ That run's raw logs are lost, so it is not proven that it had those causes. Its 
 - **The first shard was the busiest**, at 67% against a median of 20%. It has all of `changes/`, which took 3,400 GETs a second. `probes/` took another 2,900.
 
 [fleet-size.md](../../decisions/membership/fleet-size.md) has the later changes for joiners, membership traffic and the first shard.
+
+**None of these changes has been measured on 400 machines.** On [100](../../measurements/separate-machines-0.3.md#runs-f-to-h), the handoff p99 was 274 ms, and [the tail was on machines with stolen time](../../measurements/where-the-time-goes.md#what-stands-in-the-way).

@@ -1,6 +1,7 @@
 # Seeds that have failed
 
 `orgledger simulate --seed N --trace` replays a seed, but only at the commit that found it. No seed below lost a write or applied one twice.
+At 1856b533, none of 20,000 fresh seeds from 135000000 failed.
 
 | Seeds | Commit | Cause | State |
 | --- | --- | --- | --- |
