@@ -113,3 +113,17 @@ The same method, alternately. 0.2.0 made the preload by mistake, so cf63de5d alm
 | The same after a third | | 1,606 |
 | Replica CPU per write, µs | 947; 888; 916 | 1,044; 1,017; 1,065 |
 | Heap after a collection, MB | 355; 323; 340 | 377; 347; 348 |
+
+## e736f272, with change history
+
+Three deploys on its own preload, without 0.2.0 between them. The first had a contended host. No write failed, and no replica was sealed.
+
+| Figure, in ms | e736f272 |
+| --- | --- |
+| `handoff` p99 | 102; 96; 97 |
+| `bracketed_handoff` p99 | 108; 103; 101 |
+| Blocked writes' p99 | 141; 130; 134 |
+| Dollars per million writes before the deploy, without checkpoints | 0.076; 0.069; 0.071 |
+| Replica CPU per write, µs | 1,120; 1,116; 1,121 |
+| Heap after a collection, MB | 356; 358; 374 |
+| Slowest start, s | 5.1; 5.0; 5.1 |
