@@ -155,7 +155,8 @@ public final class Main {
     try (Recorder recorder = settings.openRecorder();
         MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
         LocalCluster cluster =
-            new LocalCluster(settings.launcher(), List.of(), settings.directory(), recorder);
+            new LocalCluster(
+                settings.launcher(), List.of("--transfers"), settings.directory(), recorder);
         SoakRun run =
             new SoakRun(
                 cluster,

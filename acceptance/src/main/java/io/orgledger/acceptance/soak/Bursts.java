@@ -117,6 +117,27 @@ record Bursts(SoakClient client, Totals totals, Set<String> dueJobIds) {
         Operation.of("POST /v1/orgs/{org}/transactions", org)
             .withBody(Json.newObject("conditions", conditions, "operations", operations)));
     runConcurrently(sampler.drawConcurrency(), index -> totals.incrementCounter(client, org));
+    sendTransfer();
+  }
+
+  /** Moves one unit between two other organizations, and waits for its credit. */
+  private void sendTransfer() {
+    ObjectNode add = Json.newObject("type", "add", "name", "credit", "amount", 1);
+    for (String org : List.of("sender", "receiver")) {
+      client.sendWithRetries(
+          Operation.of("POST /v1/orgs/{org}/transactions", org)
+              .withBody(Json.newObject("operations", List.of(add))));
+    }
+    ObjectNode from = Json.newObject("org", "sender", "name", "credit");
+    ObjectNode to = Json.newObject("org", "receiver", "name", "credit");
+    Operation post =
+        Operation.of("POST /v1/transfers")
+            .withBody(Json.newObject("from", from, "to", to, "amount", "1"));
+    String number = client.sendWithRetries(post).parseBody().required("number").asText();
+    Operation get = Operation.of("GET /v1/orgs/{org}/transfers/{id}", "sender", number);
+    client.retryUntil(
+        "the credit of transfer " + number,
+        () -> Json.getText(client.sendWithRetries(get).parseBody(), "status").equals("completed"));
   }
 
   void sendInvoices(Sampler sampler) {

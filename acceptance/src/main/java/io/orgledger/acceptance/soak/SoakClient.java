@@ -28,7 +28,7 @@ final class SoakClient {
   private static final int RETAINED_BYTES = 256 << 10;
   private static final long ATTEMPT_TIMEOUT_SECONDS = 60;
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
-  private static final Set<Integer> DEFINITIVE_STATUSES = Set.of(200, 201, 404, 409, 410);
+  private static final Set<Integer> DEFINITIVE_STATUSES = Set.of(200, 201, 202, 404, 409, 410);
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(NO_RESPONSE, 408, 429, 503, 504);
 
   private final HttpClient client = newHttpClient();
@@ -122,7 +122,7 @@ final class SoakClient {
                 operation.body().length == 0
                     ? HttpRequest.BodyPublishers.noBody()
                     : publishBody(operation.body()));
-    if (!method.equals("GET") && operation.route().contains("{org}")) {
+    if (!method.equals("GET") && !operation.route().equals("POST /v1/events")) {
       request.header("Idempotency-Key", operation.idempotencyKey());
     }
     Answer answer = sendRequest(request.build());
