@@ -13,10 +13,13 @@ public enum FeatureLevel {
   LEVEL_2(2),
 
   /** The formats of release 0.3.0. */
-  LEVEL_3(3);
+  LEVEL_3(3),
+
+  /** The formats of release 0.4.0. */
+  LEVEL_4(4);
 
   /** The highest level that this release supports. */
-  public static final FeatureLevel LATEST = LEVEL_3;
+  public static final FeatureLevel LATEST = LEVEL_4;
 
   private final int number;
 

@@ -64,7 +64,8 @@ public final class FeatureLevelNetwork implements Network {
 
   private void receiveMessage(PeerMessage message, Listener listener) {
     if (message.getFeatureLevel() >= FeatureLevel.LEVEL_3.getNumber()) {
-      store.reportFeatureLevel(FeatureLevel.LEVEL_3);
+      store.reportFeatureLevel(
+          FeatureLevel.of(Math.min(message.getFeatureLevel(), FeatureLevel.LATEST.getNumber())));
     }
     if (message.hasOwnership()) {
       long sequence = message.getLevel3Sequence();
