@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.orgledger</groupId>
   <artifactId>orgledger-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>orgledger</name>
   <description>Per-key ownership and fenced state on an object store</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.orgledger</groupId>
     <artifactId>orgledger-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>orgledger-acceptance</artifactId>
   <!-- Depends on no other module, so that it cannot share a mistake with the product. -->

@@ -10,10 +10,10 @@
   </parent>
   <groupId>io.orgledger.examples</groupId>
   <artifactId>orgledger-spring-boot-example</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <properties>
     <java.version>17</java.version>
-    <orgledger.version>0.3.0</orgledger.version>
+    <orgledger.version>0.4.0</orgledger.version>
   </properties>
   <dependencies>
     <dependency>

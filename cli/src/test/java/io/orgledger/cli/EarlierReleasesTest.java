@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledIfSystemProperty(named = "format1.distribution", matches = ".+")
 @EnabledIfSystemProperty(named = "format2.distribution", matches = ".+")
 @EnabledIfSystemProperty(named = "previous.distribution", matches = ".+")
+@EnabledIfSystemProperty(named = "format3.distribution", matches = ".+")
 class EarlierReleasesTest {
   private final Path directory;
   @AutoClose private final ReleaseFixture fixture;
@@ -36,7 +37,7 @@ class EarlierReleasesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format1", "format2", "previous"})
+  @ValueSource(strings = {"format1", "format2", "previous", "format3"})
   void opensBucketAndExportWhole(String release) throws Exception {
     FleetRecording recording = new FleetWorkload(fixture.receiver).run(fixture.getFleet(release));
     fixture.getFleet(release).killReplicas();
@@ -53,7 +54,7 @@ class EarlierReleasesTest {
         fixture.runCommand(
             release, "replica", "--name=late", "--http=127.0.0.1:0", "--warm-up=false");
     assertThat(refused.exitCode()).isEqualTo(1);
-    assertThat(refused.out()).contains("object cluster: unknown format version 3");
+    assertThat(refused.out()).contains("object cluster: unknown format version 4");
 
     try (var restored = new ReleaseFixture(directory.resolve("restored"))) {
       restored.expectSuccess(CURRENT, "import", exportFile);
@@ -81,10 +82,10 @@ class EarlierReleasesTest {
 
     old.pause();
     URI url = fixture.startReplica(CURRENT, "upgraded").getUrl();
-    assertThat(getJson(url, "/v1/status").path("feature_level").asInt()).isEqualTo(3);
+    assertThat(getJson(url, "/v1/status").path("feature_level").asInt()).isEqualTo(4);
     old.resume();
     waitUntil(() -> !old.isAlive());
-    assertThat(Files.readString(old.getLogFile())).contains("unknown format version 3");
+    assertThat(Files.readString(old.getLogFile())).contains("unknown format version 4");
   }
 
   @Test

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class Format1ProcessTest {
   static final String DISTRIBUTION_PROPERTY = "format1.distribution";
 
-  private static final String FORMAT_ERROR = "unknown format version 3, expected 1";
+  private static final String FORMAT_ERROR = "unknown format version 4, expected 1";
   private static final String CLIENT_SOURCE =
       """
       import io.orgledger.client.OrgledgerClient;

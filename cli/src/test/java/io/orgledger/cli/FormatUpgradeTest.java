@@ -136,7 +136,7 @@ class FormatUpgradeTest {
     Map<String, ByteString> objects = GoldenFleet.readBucket(deployment.getLocation());
     assertThat(ObjectFormat.isFormat1(objects.get(ObjectNames.CLUSTER))).isFalse();
     assertThat(decodeCluster(objects))
-        .isEqualTo(decodeCluster(golden).toBuilder().clearPeerSecret().setFeatureLevel(3).build());
+        .isEqualTo(decodeCluster(golden).toBuilder().clearPeerSecret().setFeatureLevel(4).build());
     for (String name : golden.keySet()) {
       ByteString body = objects.get(name);
       if (name.startsWith(ObjectNames.GENERATION_PREFIX)) {

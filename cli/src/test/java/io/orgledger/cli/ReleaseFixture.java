@@ -19,8 +19,8 @@ import java.util.Map;
 /** One store, and processes of several releases on it. */
 final class ReleaseFixture implements AutoCloseable {
   /**
-   * The others are {@code format1}, {@code format2} and {@code previous}, as in {@code
-   * -DNAME.distribution}.
+   * The others are {@code format1}, {@code format2}, {@code previous} and {@code format3}, as in
+   * {@code -DNAME.distribution}.
    */
   static final String CURRENT = "current";
 

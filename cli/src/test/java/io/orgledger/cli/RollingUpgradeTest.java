@@ -22,20 +22,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Replaces the processes of release 0.2.0 by those of this release, under load. */
+/** Replaces the processes of an earlier release by those of this release, under load. */
 @Tag("slow")
 @Timeout(300)
-@EnabledIfSystemProperty(
-    named = "previous.distribution",
-    matches = ".+",
-    disabledReason = "needs -Dprevious.distribution=DIRECTORY, the distribution of commit 04821e5a")
-class RollingUpgradeTest {
-  private static final String PREVIOUS = "previous";
+abstract class RollingUpgradeTest {
   private static final String NO_RISE_DELAY = "--feature-level-rise-delay=0";
-  private static final String FORMAT_ERROR = "unknown format version 3, expected 1 to 2";
   private static final String CLIENT_SOURCE =
       """
       import io.orgledger.client.OrgledgerClient;
@@ -53,13 +45,17 @@ class RollingUpgradeTest {
       }
       """;
 
+  private final String previous;
+  private final int previousLevel;
   private final Path directory;
   @AutoClose private final ReleaseFixture fixture;
   @AutoClose private final UpgradeLoad load = new UpgradeLoad();
   private final List<ServerProcess> replicas = new ArrayList<>();
   private int nextNameIndex;
 
-  RollingUpgradeTest(@TempDir Path directory) throws Exception {
+  RollingUpgradeTest(Path directory, String previous, int previousLevel) throws Exception {
+    this.previous = previous;
+    this.previousLevel = previousLevel;
     this.directory = directory;
     fixture = new ReleaseFixture(directory);
   }
@@ -69,11 +65,14 @@ class RollingUpgradeTest {
     startLoadOnPreviousRelease();
 
     replaceOldestReplica(CURRENT, NO_RISE_DELAY);
-    waitUntil(() -> listReleases(replicas.get(2)).equals(Set.of("0.2.0", Release.VERSION)));
+    waitUntil(
+        () ->
+            listReleases(replicas.get(2))
+                .equals(Set.of("0." + previousLevel + ".0", Release.VERSION)));
     replaceOldestReplica(CURRENT, NO_RISE_DELAY);
-    assertThat(getLevel(replicas.get(2))).isEqualTo(2);
+    assertThat(getLevel(replicas.get(2))).isEqualTo(previousLevel);
     replaceOldestReplica(CURRENT, NO_RISE_DELAY);
-    waitForLevel3();
+    waitForLatestLevel();
     load.waitForWrites();
     assertThat(load.failures).isEmpty();
 
@@ -94,7 +93,7 @@ class RollingUpgradeTest {
 
     ServerProcess paused = removeReplica(0);
     paused.pause();
-    waitForLevel3();
+    waitForLatestLevel();
     paused.resume();
 
     waitUntil(() -> !paused.isAlive());
@@ -103,9 +102,9 @@ class RollingUpgradeTest {
     assertThat(
             fixture
                 .runCommand(
-                    PREVIOUS, "replica", "--name=late", "--http=127.0.0.1:0", "--warm-up=false")
+                    previous, "replica", "--name=late", "--http=127.0.0.1:0", "--warm-up=false")
                 .out())
-        .contains(FORMAT_ERROR);
+        .contains("unknown format version 4, expected 1 to " + previousLevel);
     fixture.expectSuccess(CURRENT, "fsck");
   }
 
@@ -117,37 +116,37 @@ class RollingUpgradeTest {
     }
     waitUntil(() -> readRiseSince() != 0);
 
-    replaceOldestReplica(PREVIOUS);
+    replaceOldestReplica(previous);
     waitUntil(() -> readRiseSince() == 0);
-    replaceOldestReplica(PREVIOUS);
-    replaceOldestReplica(PREVIOUS);
+    replaceOldestReplica(previous);
+    replaceOldestReplica(previous);
 
     load.verifyTotals(fixture.receiver);
     assertThat(load.failures).isEmpty();
-    fixture.expectSuccess(PREVIOUS, "fsck");
+    fixture.expectSuccess(previous, "fsck");
   }
 
   @Test
-  void previousReleaseReadsEverythingOfLevel2() throws Exception {
-    fixture.expectSuccess(PREVIOUS, "init");
+  void previousReleaseReadsEverythingOfItsLevel() throws Exception {
+    fixture.expectSuccess(previous, "init");
     FleetRecording recording = new FleetWorkload(fixture.receiver).run(fixture.getFleet(CURRENT));
     fixture.getFleet(CURRENT).killReplicas();
 
-    URI url = fixture.startReplica(PREVIOUS, "rolled-back").getUrl();
+    URI url = fixture.startReplica(previous, "rolled-back").getUrl();
 
     recording.verifyReads(url);
     recording.verifyRetries(url);
-    fixture.expectSuccess(PREVIOUS, "fsck");
+    fixture.expectSuccess(previous, "fsck");
   }
 
   @Test
   void restartsTheRiseDelayAfterARollbackWithAStop() throws Exception {
-    fixture.expectSuccess(PREVIOUS, "init");
+    fixture.expectSuccess(previous, "init");
     ServerProcess first = fixture.startReplica(CURRENT, "first");
     waitUntil(() -> readRiseSince() != 0);
     long firstSinceMillis = readRiseSince();
     first.terminate();
-    ServerProcess rolledBack = fixture.startReplica(PREVIOUS, "rolled-back");
+    ServerProcess rolledBack = fixture.startReplica(previous, "rolled-back");
     waitUntil(
         () ->
             fixture.readBucket().keySet().stream()
@@ -163,24 +162,25 @@ class RollingUpgradeTest {
 
   @Test
   void migratesOnlyAfterTheHoldHasEnded() throws Exception {
-    fixture.expectSuccess(PREVIOUS, "init");
+    fixture.expectSuccess(previous, "init");
     addReplica(CURRENT, "--hold-feature-level", NO_RISE_DELAY);
     assertThat(fixture.runCommand(CURRENT, "migrate").out()).contains("hold the level");
-    assertThat(getLevel(replicas.get(0))).isEqualTo(2);
+    assertThat(getLevel(replicas.get(0))).isEqualTo(previousLevel);
 
     addReplica(CURRENT);
     removeReplica(0).terminate();
     fixture.expectSuccess(CURRENT, "migrate");
 
-    waitForLevel3();
+    waitForLatestLevel();
   }
 
   private void startLoadOnPreviousRelease() throws Exception {
     fixture.receiver.acceptAll();
-    // The commit stream was an option of that release.
-    addReplica(PREVIOUS, "--commit-stream");
-    addReplica(PREVIOUS);
-    addReplica(PREVIOUS, "--commit-stream");
+    // The commit stream was an option of release 0.2.0.
+    String[] streamFlags = previousLevel == 2 ? new String[] {"--commit-stream"} : new String[0];
+    addReplica(previous, streamFlags);
+    addReplica(previous);
+    addReplica(previous, streamFlags);
     load.start();
     load.waitForWrites();
   }
@@ -214,12 +214,12 @@ class RollingUpgradeTest {
     load.waitForWrites();
   }
 
-  private void waitForLevel3() throws Exception {
+  private void waitForLatestLevel() throws Exception {
     for (ServerProcess replica : replicas) {
       // One poll finds the members, and another may be needed to read the level.
       long deadlineNanos = System.nanoTime() + SECONDS.toNanos(40);
-      while (getLevel(replica) != 3) {
-        assertThat(deadlineNanos - System.nanoTime()).as("time left for level 3").isPositive();
+      while (getLevel(replica) != 4) {
+        assertThat(deadlineNanos - System.nanoTime()).as("time left for level 4").isPositive();
         Thread.sleep(100);
       }
     }
@@ -257,7 +257,7 @@ class RollingUpgradeTest {
             List.of(
                 java,
                 "-cp",
-                ReleaseFixture.getDistribution(PREVIOUS) + "/lib/*",
+                ReleaseFixture.getDistribution(previous) + "/lib/*",
                 source.toString(),
                 seed))
         .out();

@@ -30,8 +30,7 @@ import org.slf4j.LoggerFactory;
  * Prepares the cluster of an earlier release for a process that writes. No data is rewritten.
  *
  * <p>A release before 0.2.0 cannot run beside this one. Its cluster is refused while such a replica
- * runs, and otherwise rises to the latest feature level at once. A cluster of 0.2.0 keeps its
- * level.
+ * runs, and otherwise rises to the latest feature level at once. A later cluster keeps its level.
  */
 final class FormatUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(FormatUpgrade.class);
@@ -51,7 +50,10 @@ final class FormatUpgrade {
   /** Returns the {@code cluster} object once it has a supported format and no pending rise. */
   StoredRecord run(StoredRecord stored) {
     if (stored.record().getUpgradePending()) {
-      return updateRecord(FeatureLevelRise::raiseLevel);
+      // At level 2 the mark is that of an upgrade from format 1. A rise to level 3 ends there.
+      boolean hasRisen =
+          FeatureLevelStore.getLevel(stored.record()).isAtLeast(FeatureLevel.LEVEL_3);
+      return updateRecord(hasRisen ? UnaryOperator.identity() : FeatureLevelRise::raiseLevel);
     }
     if (FeatureLevelStore.getLevel(stored.record()) == FeatureLevel.LATEST) {
       return stored;

@@ -38,7 +38,9 @@ public final class StandbyReplication implements AutoCloseable {
     try {
       Bucket primary = Bucket.openReadOnly(loop, primaryLocation, metrics);
       checkPrimary(primary.getRecord(), primaryLocation);
-      Bucket standby = Bucket.initialize(loop, standbyLocation, FeatureLevel.LATEST);
+      // The primary's replicas read the standby's cluster object, so its level follows theirs.
+      Bucket standby =
+          Bucket.initialize(loop, standbyLocation, FeatureLevelStore.getLevel(primary.getRecord()));
       linkClusters(primary, standby, standbyLocation);
       replicator =
           new Replicator(
@@ -109,7 +111,7 @@ public final class StandbyReplication implements AutoCloseable {
     }
     boolean isEmpty =
         standby.getRecord().hasOrigin()
-            || (FeatureLevelStore.getLevel(standby.getRecord()) == FeatureLevel.LATEST
+            || (FeatureLevelStore.getLevel(standby.getRecord()).isAtLeast(FeatureLevel.LEVEL_3)
                 && !standby.hasHeads());
     standby.updateRecord(
         record -> {

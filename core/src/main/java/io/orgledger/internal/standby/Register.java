@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -81,7 +82,9 @@ final class Register<T extends MessageLite> {
     if (!changed.equals(value)) {
       store.compareAndSwap(
           name,
-          format.encode(changed, FeatureLevel.LEVEL_3),
+          changed instanceof ClusterRecord cluster
+              ? FeatureLevelStore.encodeRecord(cluster)
+              : format.encode(changed, FeatureLevel.LEVEL_3),
           etag,
           /* hedgeDelayNanos= */ 0,
           result -> {

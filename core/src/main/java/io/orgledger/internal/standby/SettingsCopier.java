@@ -60,6 +60,7 @@ final class SettingsCopier {
     Set<String> commandNames = new TreeSet<>(standby.getCommandNamesList());
     commandNames.addAll(primary.getCommandNamesList());
     return standby.toBuilder()
+        .setFeatureLevel(Math.max(standby.getFeatureLevel(), primary.getFeatureLevel()))
         .clearCommandNames()
         .addAllCommandNames(commandNames)
         .clearCommandNamespaces()

@@ -7,7 +7,7 @@ import io.orgledger.internal.proto.ReleaseInfo;
 /** This release, and what a member's record shows of another one. */
 public final class Release {
   /** Equals the version of the Maven project. */
-  public static final String VERSION = "0.3.0";
+  public static final String VERSION = "0.4.0";
 
   /** The release that advances the object {@code clock}, and states no version. */
   private static final ReleaseInfo PREVIOUS =

@@ -4,10 +4,11 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.Release;
 
 /**
  * Spreads the feature level with every peer message, so that no data arrives before its level
- * (safety rule 38). At level 3 release 0.2.0 gets no ownership message, and its gossip is ignored:
+ * (safety rule 38). A release below the level gets no ownership message, and its gossip is ignored:
  * it would report every member whose root it cannot decode as damaged.
  */
 public final class FeatureLevelNetwork implements Network {
@@ -29,9 +30,12 @@ public final class FeatureLevelNetwork implements Network {
     }
     FeatureLevel level = store.getFeatureLevel();
     if (level.isAtLeast(FeatureLevel.LEVEL_3)) {
-      sent.setFeatureLevel(level.getNumber())
-          .setLevel3Sequence(message.getSequence())
-          .clearSequence();
+      sent.setFeatureLevel(level.getNumber()).clearSequence();
+      if (level == FeatureLevel.LEVEL_3) {
+        sent.setLevel3Sequence(message.getSequence());
+      } else {
+        sent.setLevel4Sequence(message.getSequence());
+      }
     }
     network.send(address, sent.build());
   }
@@ -68,14 +72,20 @@ public final class FeatureLevelNetwork implements Network {
           FeatureLevel.of(Math.min(message.getFeatureLevel(), FeatureLevel.LATEST.getNumber())));
     }
     if (message.hasOwnership()) {
-      long sequence = message.getLevel3Sequence();
+      long sequence = Math.max(message.getLevel3Sequence(), message.getLevel4Sequence());
       listener.onMessage(
           sequence == 0
               ? message
-              : message.toBuilder().setSequence(sequence).clearLevel3Sequence().build());
+              : message.toBuilder()
+                  .setSequence(sequence)
+                  .clearLevel3Sequence()
+                  .clearLevel4Sequence()
+                  .build());
     } else if (message.hasRelease()) {
       releases.recordRelease(message.getSender().getLogId(), message.getRelease());
-      listener.onMessage(message);
+      if (Release.supportsLevel(message.getRelease(), store.getFeatureLevel())) {
+        listener.onMessage(message);
+      }
     } else if (!store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
       listener.onMessage(message);
     }

@@ -60,15 +60,20 @@ public final class FeatureLevelRise {
             onDone.run();
             return;
           }
-          new ReplicaFence(store).fenceAll(() -> clearPendingMark(onDone));
+          FeatureLevel level = FeatureLevelStore.getLevel(record);
+          new ReplicaFence(store).fenceAll(level, () -> clearPendingMark(level, onDone));
         });
   }
 
-  private void clearPendingMark(Runnable onDone) {
+  /** The mark of a later rise stays, because the fence of {@code level} has omitted a release. */
+  private void clearPendingMark(FeatureLevel level, Runnable onDone) {
     swapRecord(
-        record -> record.toBuilder().clearUpgradePending().build(),
+        record ->
+            FeatureLevelStore.getLevel(record) == level
+                ? record.toBuilder().clearUpgradePending().build()
+                : record,
         record -> {
-          LOGGER.info("the cluster has feature level {}", FeatureLevel.LATEST.getNumber());
+          LOGGER.info("the cluster has feature level {}", level.getNumber());
           onDone.run();
         });
   }

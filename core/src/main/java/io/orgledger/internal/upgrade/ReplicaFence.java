@@ -34,12 +34,18 @@ final class ReplicaFence {
     this.store = store;
   }
 
-  /** Fences every replica that does not support the latest level, also one without a log. */
-  void fenceAll(Runnable onFenced) {
+  /** Fences every replica that does not support {@code level}, also one without a log. */
+  void fenceAll(FeatureLevel level, Runnable onFenced) {
     runForEachObject(
         ObjectNames.GENERATION_PREFIX,
-        (name, next) -> rewriteGeneration(name, record -> !record.hasRelease(), next),
-        () -> runForEachObject(ObjectNames.MEMBER_PREFIX, this::sealIfUnsupported, onFenced));
+        (name, next) ->
+            rewriteGeneration(
+                name, record -> !Release.supportsLevel(record.getRelease(), level), next),
+        () ->
+            runForEachObject(
+                ObjectNames.MEMBER_PREFIX,
+                (name, next) -> sealIfUnsupported(name, level, next),
+                onFenced));
   }
 
   /** Fences the replica of {@code member}, unless a later process has taken its name. */
@@ -80,7 +86,7 @@ final class ReplicaFence {
         });
   }
 
-  private void sealIfUnsupported(String memberName, Runnable next) {
+  private void sealIfUnsupported(String memberName, FeatureLevel level, Runnable next) {
     long logId;
     try {
       logId = MemberCodec.parseObjectName(memberName).logId();
@@ -92,7 +98,7 @@ final class ReplicaFence {
         store,
         memberName,
         release -> {
-          if (release == null || Release.supportsLevel(release, FeatureLevel.LATEST)) {
+          if (release == null || Release.supportsLevel(release, level)) {
             next.run();
           } else {
             sealLog(logId, next);

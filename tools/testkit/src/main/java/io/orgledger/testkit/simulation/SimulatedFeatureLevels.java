@@ -23,6 +23,7 @@ public final class SimulatedFeatureLevels {
   private final SimulatedWorld world;
   private final List<AtomicReference<FeatureLevel>> knownLevels = new ArrayList<>();
   private FeatureLevel lowestLevel = FeatureLevel.LATEST;
+  private FeatureLevel initialLevel = FeatureLevel.LATEST;
   private int putCount;
 
   SimulatedFeatureLevels(SimulatedWorld world) {
@@ -32,9 +33,8 @@ public final class SimulatedFeatureLevels {
   /** Returns the level of the cluster, which no process exceeds. */
   public FeatureLevel getLevel() {
     Found stored = world.getStore().getObjects().get(ObjectNames.CLUSTER);
-    return stored == null || ObjectFormat.getVersion(stored.body()) > 2
-        ? FeatureLevel.LATEST
-        : FeatureLevel.LEVEL_2;
+    int version = stored == null ? Integer.MAX_VALUE : ObjectFormat.getVersion(stored.body());
+    return FeatureLevel.of(Math.min(Math.max(version, 2), FeatureLevel.LATEST.getNumber()));
   }
 
   /**
@@ -56,8 +56,14 @@ public final class SimulatedFeatureLevels {
     }
   }
 
+  /** Returns the lowest level that {@link #setLevel} has set. */
+  public FeatureLevel getInitialLevel() {
+    return initialLevel;
+  }
+
   /** Sets the level of the cluster and of all processes. */
   public void setLevel(FeatureLevel level) {
+    initialLevel = level.isAtLeast(initialLevel) ? initialLevel : level;
     putLevel(level);
     lowestLevel = level;
     knownLevels.forEach(known -> known.set(level));

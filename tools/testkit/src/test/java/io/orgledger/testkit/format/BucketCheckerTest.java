@@ -135,7 +135,7 @@ class BucketCheckerTest {
       bucket.putObject(
           name, body.substring(0, 4).concat(ByteString.fromHex("63")).concat(body.substring(5)));
       assertThat(bucket.runFsck(false))
-          .contains(new Finding(Kind.CORRUPT, name, "unknown format version 99, expected 1 to 3"));
+          .contains(new Finding(Kind.CORRUPT, name, "unknown format version 99, expected 1 to 4"));
       bucket.putObject(name, body);
     }
   }

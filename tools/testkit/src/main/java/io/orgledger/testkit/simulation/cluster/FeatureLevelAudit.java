@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks safety rule 38 at each accepted put: the version of a frame is never above the cluster's
  * level, and never below that of the frames whose data it replaces or carries. So a process of an
- * earlier release, which writes version 2, has dropped nothing of level 3.
+ * earlier release, which writes a lower version, has dropped nothing of the latest level.
  */
 public final class FeatureLevelAudit implements SimulatedStore.Observer {
   private final Map<String, Found> objects;
   private final StoreAudit audit;
 
-  private final Map<String, Long> firstLevel3VersionsByKey = new HashMap<>();
+  private final Map<String, Long> firstLatestVersionsByKey = new HashMap<>();
 
   private final Map<String, Long> savedVersionsByKey = new HashMap<>();
 
@@ -38,7 +39,7 @@ public final class FeatureLevelAudit implements SimulatedStore.Observer {
   public void onPutAccepted(StoreRequest request, @Nullable Found previous, Found current) {
     String name = request.name();
     if (ObjectNames.isSlotName(name)) {
-      recordSavedVersions(/* hasLevel3= */ false);
+      recordSavedVersions(/* hasLatestLevel= */ false);
     }
     if (!name.equals(ObjectNames.CLUSTER)
         && !ObjectNames.isHeadName(name)
@@ -59,15 +60,15 @@ public final class FeatureLevelAudit implements SimulatedStore.Observer {
     if (ObjectNames.isHeadName(name)) {
       checkHead(name, current, version);
     } else {
-      recordSavedVersions(version >= 3);
+      recordSavedVersions(version >= FeatureLevel.LATEST.getNumber());
     }
   }
 
-  private void recordSavedVersions(boolean hasLevel3) {
+  private void recordSavedVersions(boolean hasLatestLevel) {
     savedVersionsByKey.replaceAll(
         (key, previousVersion) -> {
-          if (hasLevel3 && audit.getSavedVersion(key) > previousVersion) {
-            firstLevel3VersionsByKey.putIfAbsent(key, previousVersion + 1);
+          if (hasLatestLevel && audit.getSavedVersion(key) > previousVersion) {
+            firstLatestVersionsByKey.putIfAbsent(key, previousVersion + 1);
           }
           return audit.getSavedVersion(key);
         });
@@ -81,12 +82,12 @@ public final class FeatureLevelAudit implements SimulatedStore.Observer {
       throw new AssertionError(e);
     }
     savedVersionsByKey.put(head.getKey(), audit.getSavedVersion(head.getKey()));
-    Long firstVersion = firstLevel3VersionsByKey.get(head.getKey());
+    Long firstVersion = firstLatestVersionsByKey.get(head.getKey());
     Violation.check(
-        frameVersion >= 3
+        frameVersion >= FeatureLevel.LATEST.getNumber()
             || firstVersion == null
             || head.getSnapshot().getBuffer().getLastVersion() < firstVersion,
-        "rule 38: key=%s: a head of version %d carries write %s, which has level 3",
+        "rule 38: key=%s: a head of version %d carries write %s, which has the latest level",
         head.getKey(),
         frameVersion,
         firstVersion);

@@ -2,14 +2,25 @@ package io.orgledger.testkit.simulation.cluster;
 
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.audit.Violation;
 
-/** The network as release 0.2.0 uses it: it neither sends nor reads the fields of level 3. */
-record PreviousReleaseNetwork(Network network) implements Network {
+/**
+ * The network as the release whose highest level is {@code level} uses it: it neither sends nor
+ * reads the fields of higher levels.
+ */
+record PreviousReleaseNetwork(Network network, FeatureLevel level) implements Network {
   @Override
   public void send(String address, PeerMessage message) {
-    network.send(
-        address, message.getRelayed() ? message : message.toBuilder().clearRelease().build());
+    PeerMessage.Builder sent = message.toBuilder();
+    if (!message.getRelayed() && message.hasRelease()) {
+      if (level == FeatureLevel.LEVEL_2) {
+        sent.clearRelease();
+      } else {
+        sent.setRelease(PreviousReleaseStore.lowerRelease(message.getRelease()));
+      }
+    }
+    network.send(address, sent.build());
   }
 
   @Override
@@ -25,12 +36,18 @@ record PreviousReleaseNetwork(Network network) implements Network {
                   message.toBuilder().clearDestinationAddress().setRelayed(true).build());
               return;
             }
+            PeerMessage.Builder received =
+                message.toBuilder().clearLevel4Sequence().clearFeatureLevel();
+            if (level == FeatureLevel.LEVEL_2) {
+              received.clearLevel3Sequence();
+            }
             Violation.check(
-                message.getFeatureLevel() == 0 || message.getSequence() == 0,
-                "rule 38: release 0.2.0 accepts an ownership message of level 3 from %s",
+                message.getFeatureLevel() <= level.getNumber()
+                    || (received.getSequence() == 0 && received.getLevel3Sequence() == 0),
+                "rule 38: the previous release accepts an ownership message of level %d from %s",
+                message.getFeatureLevel(),
                 message.getSender().getName());
-            listener.onMessage(
-                message.toBuilder().clearLevel3Sequence().clearFeatureLevel().build());
+            listener.onMessage(received.build());
           }
 
           @Override

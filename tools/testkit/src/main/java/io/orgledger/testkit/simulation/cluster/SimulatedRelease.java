@@ -9,8 +9,8 @@ public enum SimulatedRelease {
   RISING,
 
   /**
-   * The code of this release at level 2, behind {@link PreviousReleaseStore} and {@link
-   * PreviousReleaseNetwork}.
+   * The code of this release at the level that the cluster began with, as release 0.2.0 or 0.3.0,
+   * behind {@link PreviousReleaseStore} and {@link PreviousReleaseNetwork}.
    */
   PREVIOUS
 }

@@ -96,12 +96,15 @@ public final class SimulatedReplica {
 
     this.release = release;
     boolean isPrevious = release == SimulatedRelease.PREVIOUS;
-    // It exits when it finds its root or its generation object in a frame of version 3.
+    // It exits when it finds its root or its generation object in a frame of a higher version.
+    FeatureLevel initialLevel = world.getFeatureLevels().getInitialLevel();
     fatalErrorAllowed = isPrevious;
     EngineFactory factory =
         addEngine(
             process,
-            isPrevious ? new PreviousReleaseStore(process.getStore()) : process.getStore(),
+            isPrevious
+                ? new PreviousReleaseStore(process.getStore(), initialLevel)
+                : process.getStore(),
             settings,
             applicationFactory);
     boolean allowsSecondaries =
@@ -115,7 +118,7 @@ public final class SimulatedReplica {
         new FalsifiedMembership(
             factory.createMembership(
                 isPrevious
-                    ? new PreviousReleaseNetwork(process.getNetwork())
+                    ? new PreviousReleaseNetwork(process.getNetwork(), initialLevel)
                     : process.getNetwork(),
                 settings
                     .createMembershipSettings(name, process.getAddress())

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * The feature level of a run. Of seven seeds, four start at level 3 and one stays at 2. The other
- * two start with replicas of both releases, and rise during the faults.
+ * The feature level of a run. Of seven seeds, four start at the latest level and one stays at an
+ * earlier one. The other two start with replicas of both releases, and rise during the faults. The
+ * earlier level alternates between 2 and 3.
  */
 final class FeatureLevelFaults {
   private static final int SEED_PERIOD = 7;
@@ -40,7 +41,8 @@ final class FeatureLevelFaults {
     if (index > AUTOMATIC_INDEX) {
       return;
     }
-    world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    boolean isLevel2 = Math.floorMod(world.getSeed(), 2 * SEED_PERIOD) < SEED_PERIOD;
+    world.getFeatureLevels().setLevel(isLevel2 ? FeatureLevel.LEVEL_2 : FeatureLevel.LEVEL_3);
     world
         .getStore()
         .addObserver(new FeatureLevelAudit(world.getStore().getObjects(), cluster.getAudit()));

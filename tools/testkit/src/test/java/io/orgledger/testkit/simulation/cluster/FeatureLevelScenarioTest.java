@@ -24,11 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FeatureLevelScenarioTest {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(25);
 
-  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
+  final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
 
   FeatureLevelScenarioTest() {
-    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    scenario.world.getFeatureLevels().setLevel(getInitialLevel());
     scenario.store.addObserver(new FeatureLevelAudit(scenario.store.getObjects(), scenario.audit));
+  }
+
+  FeatureLevel getInitialLevel() {
+    return FeatureLevel.LEVEL_2;
   }
 
   @ParameterizedTest
@@ -39,10 +43,10 @@ class FeatureLevelScenarioTest {
     scenario.saveWrites(b, 3);
 
     scenario.world.runFor(Duration.ofMinutes(1));
-    assertThat(scenario.world.getFeatureLevels().getLevel()).isEqualTo(FeatureLevel.LEVEL_2);
+    assertThat(scenario.world.getFeatureLevels().getLevel()).isEqualTo(getInitialLevel());
 
     obstacle.drain(Duration.ofSeconds(5));
-    waitForLevel3(b);
+    waitForLatestLevel(b);
     scenario.saveWrites(b, 3);
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(6);
   }
@@ -54,7 +58,7 @@ class FeatureLevelScenarioTest {
     scenario.saveWrites(paused, 3);
     paused.getProcess().pause();
 
-    waitForLevel3(b);
+    waitForLatestLevel(b);
     scenario.saveWrites(b, 3);
     long logId = b.getLogId();
     paused.getProcess().resume();
@@ -68,7 +72,7 @@ class FeatureLevelScenarioTest {
   @Test
   void fencesPreviousReleaseThatJoinsAfterTheRise() {
     SimulatedReplica b = startReplica("b", RISING);
-    waitForLevel3(b);
+    waitForLatestLevel(b);
     scenario.saveWrites(b, 3);
     long logId = b.getLogId();
 
@@ -95,7 +99,7 @@ class FeatureLevelScenarioTest {
         () -> !isRisePending() && !previous.getProcess().isAlive(), POLL_TIMEOUT);
 
     scenario.saveWrites(b, 1);
-    assertThat(b.getMetric("feature_level") - b.getMetric("feature_level_")).isEqualTo(3);
+    assertThat(b.getMetric("feature_level") - b.getMetric("feature_level_")).isEqualTo(4);
   }
 
   @Test
@@ -118,9 +122,9 @@ class FeatureLevelScenarioTest {
       scenario
           .world
           .getNetwork()
-          .setDropFilter((source, target, message) -> message.getFeatureLevel() != 0);
+          .setDropFilter((source, target, message) -> message.getFeatureLevel() == 4);
     }
-    a.getProcess().getStore().reportFeatureLevel(FeatureLevel.LEVEL_3);
+    a.getProcess().getStore().reportFeatureLevel(FeatureLevel.LATEST);
     scenario.saveWrites(a, 1);
 
     if (isPlanned) {
@@ -132,11 +136,11 @@ class FeatureLevelScenarioTest {
     scenario.saveWrites(b, 1);
 
     assertThat(ObjectFormat.getVersion(scenario.store.getObjects().get(Scenario.HEAD_NAME).body()))
-        .isEqualTo(3);
+        .isEqualTo(4);
   }
 
   @Test
-  void sendsPreviousReleaseNoOwnershipMessageOfLevel3() {
+  void sendsPreviousReleaseNoOwnershipMessageOfLatestLevel() {
     SimulatedReplica previous = startReplica("a", PREVIOUS);
     SimulatedReplica b = startReplica("b", HOLDING);
     scenario.saveWrites(b, 1);
@@ -150,20 +154,20 @@ class FeatureLevelScenarioTest {
     assertThat(scenario.getHead().getLogId()).isEqualTo(b.getLogId());
   }
 
-  private SimulatedReplica startReplica(String name, SimulatedRelease release) {
+  SimulatedReplica startReplica(String name, SimulatedRelease release) {
     scenario.cluster.setReleaseSampler(() -> release);
     return scenario.startReplica(name);
   }
 
-  private void waitForLevel3(SimulatedReplica replica) {
+  private void waitForLatestLevel(SimulatedReplica replica) {
     scenario.world.waitUntil(
         () ->
-            replica.getProcess().getStore().getFeatureLevel() == FeatureLevel.LEVEL_3
+            replica.getProcess().getStore().getFeatureLevel() == FeatureLevel.LATEST
                 && !isRisePending(),
         POLL_TIMEOUT);
   }
 
-  private boolean isRisePending() {
+  boolean isRisePending() {
     try {
       ByteString frame = scenario.store.getObjects().get(ObjectNames.CLUSTER).body();
       return ObjectFormat.CLUSTER
