@@ -230,7 +230,8 @@ class Run:
         failure_time = time.time()
         if arguments.primary == "lost":
             primary.store.kill()
-        promoters = [self.start_process("promote", *standby.flags, "--json", *partition, stdout=subprocess.PIPE) for partition in self.list_partition_flags()]
+        loss_flags = ["--primary-lost"] if arguments.primary == "lost" else []
+        promoters = [self.start_process("promote", *standby.flags, "--json", *loss_flags, *partition, stdout=subprocess.PIPE) for partition in self.list_partition_flags()]
         report["promotion"] = [json.loads(promoter.communicate()[0]) for promoter in promoters][0]
         report["seconds_until_promoted"] = time.time() - failure_time
         for _ in range(arguments.replicas):

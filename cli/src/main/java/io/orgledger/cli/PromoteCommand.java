@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
     name = "promote",
     description = {
       "Make the standby in --store the primary, and then start replicas there.",
-      "A reachable primary is fenced, and nothing is lost. Otherwise the writes after the printed cut are lost.",
+      "It fences the primary and loses nothing, or it fails. Only --primary-lost gives up the writes after the printed cut.",
       "Repeat the command to finish an interrupted promotion, or to fence a primary that has returned."
     },
     footer = {"", "Example:", "  orgledger promote --store s3://billing-west/prod"})
@@ -35,21 +35,18 @@ final class PromoteCommand implements Callable<Integer> {
       converter = Flags.SecondsConverter.class,
       paramLabel = "DURATION",
       description =
-          "The time without a response after which the primary counts as lost. Default: 10s.")
+          "The time without a response of the primary after which the command fails. Default: 10s.")
   Duration primaryTimeout;
 
-  // Ends the wait for a primary that answers only in part. Off, because its last writes are then
-  // lost; turn it on if a promotion without it stalls (journal/decisions/state/standby.md).
+  // Promotes without the primary's store. Off, because the last writes are then lost; turn it on
+  // when that region is lost (journal/decisions/state/verified-promotion.md).
   @Option(
       names = "--primary-lost",
-      description = "Send no request to the primary, as when it fails only some requests.")
+      description = "Send no request to the primary, and lose its writes after the cut.")
   boolean isPrimaryLost;
 
-  // Excludes any loss. Off, because it fails when the region is lost; turn it on for a planned move
-  // (journal/decisions/state/standby.md).
-  @Option(
-      names = "--require-primary",
-      description = "Fail if the primary is unreachable, as for a planned move.")
+  // The default. Scripts for release 0.3.0 pass it.
+  @Option(names = "--require-primary", hidden = true)
   boolean requiresPrimary;
 
   @Option(
@@ -70,12 +67,9 @@ final class PromoteCommand implements Callable<Integer> {
     var options =
         new StandbyPromotion.Options(
             share.createSettings(/* applyInterval= */ Duration.ZERO),
-            isPrimaryLost ? Duration.ZERO : primaryTimeout,
-            requiresPrimary,
+            isPrimaryLost ? null : primaryTimeout,
             allowsIncomplete);
-    Promotion.Report report =
-        StandbyPromotion.promoteStandby(
-            store.getLocation(), options, spec.commandLine().getErr()::println);
+    Promotion.Report report = StandbyPromotion.promoteStandby(store.getLocation(), options);
     StandbyOrigin origin = report.origin();
     ObjectNode document =
         ReplicaApi.MAPPER

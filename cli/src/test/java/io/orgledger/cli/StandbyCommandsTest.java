@@ -12,6 +12,7 @@ import io.orgledger.api.Replica;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.bucket.StandbyReplication;
+import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.ReplicationSettings;
 import io.orgledger.ledger.proto.CollectionAnswer;
@@ -144,11 +145,12 @@ class StandbyCommandsTest {
     assertThat(primary.postEvent("acme", "lost", 2, timestamp)).isEqualTo("saved");
     lostNumber = createInvoice(primary, "february");
     primary.emulator.createAdminClient().addFault(FaultRule.of(FaultRule.Action.ERROR));
-    assertThat(standby.runCommand("promote", "--require-primary", "--primary-timeout", "1s").err())
-        .contains("is unreachable");
+    assertThat(standby.runCommand("promote", "--primary-timeout", "1s").err())
+        .contains("is unreachable", "--primary-lost");
+    assertThat(Bucket.readRecord(standby.getLocation()).getOrigin().getRole())
+        .isEqualTo(StandbyOrigin.Role.ROLE_FOLLOWING);
 
-    JsonNode report =
-        expectJson(0, standby.runCommand("promote", "--json", "--primary-timeout", "1s"));
+    JsonNode report = expectJson(0, standby.runCommand("promote", "--json", "--primary-lost"));
 
     assertThat(report.get("lossless").asBoolean()).isFalse();
     assertThat(report.get("primary_fenced").asBoolean()).isFalse();

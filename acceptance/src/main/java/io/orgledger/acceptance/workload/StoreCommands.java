@@ -67,8 +67,8 @@ final class StoreCommands {
     long startMicros = recorder.getTimeMicros();
     Output output =
         isPrimaryLost
-            ? runCommand("promote", "--json")
-            : runCommand("promote", "--json", "--require-primary");
+            ? runCommand("promote", "--json", "--primary-lost")
+            : runCommand("promote", "--json");
     Export export = exportStore();
     if (!output.succeeded() || !export.output().succeeded()) {
       throw new IllegalStateException(

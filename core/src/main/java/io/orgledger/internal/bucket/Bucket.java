@@ -144,6 +144,12 @@ public final class Bucket {
     return bucket;
   }
 
+  /** Opens an existing cluster in any role, and proves that each shard accepts conditional puts. */
+  static Bucket openProbed(EventLoop loop, StoreLocation location, Duration retryTimeout) {
+    return new Bucket(
+        loop, location, new Metrics(), Access.PROBE, FeatureLevel.LATEST, retryTimeout);
+  }
+
   /** Opens an existing cluster of any format with GET requests only. */
   public static Bucket openReadOnly(EventLoop loop, StoreLocation location, Metrics metrics) {
     return new Bucket(loop, location, metrics, Access.READ);
