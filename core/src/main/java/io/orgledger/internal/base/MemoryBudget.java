@@ -48,7 +48,12 @@ public final class MemoryBudget {
      */
     LOAD(1),
     /** Jobs, scans and prefetches. One account can hold a quarter. */
-    BACKGROUND(3);
+    BACKGROUND(3),
+    /**
+     * Reads of the history, whose callers wait. One account can hold a quarter. The waiter of an
+     * empty account is granted like that of a load.
+     */
+    HISTORY_READ(3);
 
     private final double freeBytesPerHeldByte;
 
@@ -243,6 +248,10 @@ public final class MemoryBudget {
       this.priority = priority;
     }
 
+    public MemoryBudget getBudget() {
+      return MemoryBudget.this;
+    }
+
     /** Returns whether an item belongs in {@link #getLargeItemAccount}. */
     public boolean isLarge(long itemBytes) {
       return itemBytes > workLimitBytes / 512;
@@ -355,7 +364,7 @@ public final class MemoryBudget {
     private boolean isFirstLoadGranted(long itemBytes) {
       Account small = smallItems;
       long otherBytes = reservedBytes.get() - (small == null ? 0 : small.getHeldBytes());
-      return priority == Priority.LOAD
+      return (priority == Priority.LOAD || priority == Priority.HISTORY_READ)
           && heldBytes.get() == 0
           && (itemBytes <= workLimitBytes || otherBytes <= workLimitBytes);
     }

@@ -56,6 +56,7 @@ final class ChangeScan {
     new KeyStream(
             operation.scheduler,
             operation.createClient(),
+            operation.getArchiveMemory(),
             latest,
             root,
             range,
@@ -81,6 +82,8 @@ final class ChangeScan {
     try {
       for (ChangeRecord record : records) {
         if (!operation.isActive() || !visitor.test(record)) {
+          // The record that fills the visitor's page may be large.
+          operation.setResultBytes(record.getSerializedSize());
           return false;
         }
       }

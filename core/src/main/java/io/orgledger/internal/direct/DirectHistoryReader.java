@@ -185,8 +185,10 @@ public final class DirectHistoryReader implements HistoryReader {
             new FeedRead(
                     operation.scheduler,
                     operation.createClient(),
+                    operation.getArchiveMemory(),
                     cursor,
                     limits,
+                    operation::setResultBytes,
                     page -> operation.complete(convertPage(page)),
                     failure -> ChangeScan.failOperation(operation, failure))
                 .start());

@@ -6,6 +6,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Throwables;
 import io.orgledger.internal.head.ReadReservation;
+import io.orgledger.internal.history.ArchiveMemory;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ShardProbe;
@@ -39,6 +40,8 @@ final class StoreOperation<T> {
   @Nullable String readKey;
 
   private final MemoryBudget.Account account;
+  private final Supplier<ArchiveMemory> workerArchiveMemory;
+  private final MemoryBudget.Reservation resultReservation;
   private final Consumer<Runnable> onFinished;
   private final String description;
   private final CompletableFuture<T> future;
@@ -46,6 +49,7 @@ final class StoreOperation<T> {
   private long progressNanos;
   private long preloadBytes;
   private MemoryBudget.Reservation reservation;
+  private @Nullable ArchiveMemory archiveMemory;
   private boolean finished;
   private boolean probeSucceeded;
   private @Nullable String writtenName;
@@ -58,6 +62,7 @@ final class StoreOperation<T> {
       Duration timeout,
       Executor callbackExecutor,
       MemoryBudget.Account account,
+      Supplier<ArchiveMemory> workerArchiveMemory,
       String description,
       CompletableFuture<T> future,
       Consumer<Runnable> onFinished) {
@@ -70,7 +75,9 @@ final class StoreOperation<T> {
     this.description = description;
     this.future = future;
     this.onFinished = onFinished;
+    this.workerArchiveMemory = workerArchiveMemory;
     reservation = account.createReservation();
+    resultReservation = account.createReservation();
     readMemory = new ReadReservation(account, scheduler);
     session.operationCount++;
     timeoutTimer = scheduleTimeout();
@@ -108,6 +115,24 @@ final class StoreOperation<T> {
   /** Returns a client that ends with this operation. Each page of its listings is progress. */
   StoreClient createClient() {
     return session.client.createObservedClient(this::isActive, this::reportProgress);
+  }
+
+  /** Returns the memory for reads of the history, which is closed with this operation. */
+  ArchiveMemory getArchiveMemory() {
+    if (archiveMemory == null) {
+      archiveMemory = workerArchiveMemory.get().createChild();
+      if (finished) {
+        archiveMemory.close();
+      }
+    }
+    return archiveMemory;
+  }
+
+  /** Counts the heap of the result, until the dependent actions of the future have run. */
+  void setResultBytes(long byteCount) {
+    if (!finished) {
+      resultReservation.resize(byteCount);
+    }
   }
 
   /** Restarts the timeout. */
@@ -234,7 +259,7 @@ final class StoreOperation<T> {
   }
 
   private void expire() {
-    if (readMemory.pollWaiting()) {
+    if (readMemory.pollWaiting() || (archiveMemory != null && archiveMemory.pollWaiting())) {
       reportProgress();
       return;
     }
@@ -263,8 +288,15 @@ final class StoreOperation<T> {
       timeoutTimer.cancel();
       reservation.release();
       readMemory.release();
+      if (archiveMemory != null) {
+        archiveMemory.close();
+      }
       cleanupAction.run();
-      onFinished.accept(completion);
+      onFinished.accept(
+          () -> {
+            completion.run();
+            resultReservation.release();
+          });
     }
   }
 }

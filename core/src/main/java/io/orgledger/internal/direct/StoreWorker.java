@@ -5,6 +5,7 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.history.ArchiveMemory;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.PendingFutures;
 import io.orgledger.internal.store.ObjectStore;
@@ -26,6 +27,7 @@ public final class StoreWorker {
   // Confined to the event loop.
   private final ConcurrencyLimiter<Runnable> limiter;
   private @Nullable StoreSession session;
+  private @Nullable ArchiveMemory archiveMemory;
 
   /**
    * Creates a worker whose scans and imports reserve in {@code account}. {@link Scheduler#execute}
@@ -72,11 +74,29 @@ public final class StoreWorker {
                     settings.timeout(),
                     callbackExecutor,
                     account,
+                    this::getArchiveMemory,
                     description,
                     future,
                     completion -> finish(future, completion)));
     scheduler.execute(() -> limiter.submitTask(start));
     return future;
+  }
+
+  /** Releases what the reads of the history have reserved. The event loop must have ended. */
+  void releaseArchiveMemory() {
+    if (archiveMemory != null) {
+      archiveMemory.close();
+    }
+  }
+
+  private ArchiveMemory getArchiveMemory() {
+    if (archiveMemory == null) {
+      archiveMemory =
+          new ArchiveMemory(
+              account.getBudget().getAccount("history_reads", MemoryBudget.Priority.HISTORY_READ),
+              scheduler);
+    }
+    return archiveMemory;
   }
 
   private StoreSession getSession() {

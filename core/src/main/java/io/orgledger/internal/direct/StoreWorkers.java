@@ -67,6 +67,14 @@ public final class StoreWorkers {
   /** Starts the threads, each with the store that {@code opener} returns for its loop and index. */
   public static StoreWorkers open(
       StoreAccessSettings settings, BiFunction<EventLoop, Integer, ObjectStore> opener) {
+    return open(settings, PROCESS_ACCOUNT, opener);
+  }
+
+  /** Like the above, for operations that reserve in {@code account} and in its budget. */
+  public static StoreWorkers open(
+      StoreAccessSettings settings,
+      MemoryBudget.Account account,
+      BiFunction<EventLoop, Integer, ObjectStore> opener) {
     List<EventLoop> loops = new ArrayList<>();
     List<StoreWorker> workers = new CopyOnWriteArrayList<>();
     Consumer<OrgledgerException> stopAll = cause -> workers.forEach(worker -> worker.stop(cause));
@@ -78,6 +86,7 @@ public final class StoreWorkers {
                   new OrgledgerException(Reason.STOPPED, "store access is closed", null));
               loops.forEach(EventLoop::close);
               workers.forEach(StoreWorker::waitUntilComplete);
+              workers.forEach(StoreWorker::releaseArchiveMemory);
             });
     Executor callbackExecutor = Callbacks.createPool();
     StoreAccessSettings workerSettings =
@@ -93,11 +102,7 @@ public final class StoreWorkers {
         loops.add(loop);
         workers.add(
             new StoreWorker(
-                loop,
-                opener.apply(loop, index),
-                callbackExecutor,
-                workerSettings,
-                PROCESS_ACCOUNT));
+                loop, opener.apply(loop, index), callbackExecutor, workerSettings, account));
       }
     } catch (RuntimeException e) {
       result.close();

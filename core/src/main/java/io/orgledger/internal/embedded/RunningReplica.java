@@ -173,6 +173,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
             () ->
                 StoreWorkers.open(
                     DirectHistoryReader.SETTINGS,
+                    memory.getAccount("history_results", MemoryBudget.Priority.LOAD),
                     (historyLoop, index) ->
                         adapters
                             .openSecondaryAdapters()

@@ -29,9 +29,6 @@ public final class ArchiveMaintainer {
   /** A replica without partitions lists only to follow the latest clock, after this many polls. */
   private static final int IDLE_POLL_COUNT = 6;
 
-  /** The heap of an update, in its stored size: inputs, their open blocks, and outputs. */
-  private static final int HEAP_BYTES_PER_STEP_BYTE = 3;
-
   /** Updates that run together overlap their waits for the store. */
   private static final int MAX_PASS_CONCURRENCY = 2;
 
@@ -42,7 +39,7 @@ public final class ArchiveMaintainer {
   private final ChangeLog changes;
   private final Supplier<View> view;
   private final LongSupplier expiryMillis;
-  private final MemoryBudget.Account memory;
+  private final ArchiveMemory memory;
   private final Metrics metrics;
   private final Map<Integer, PartitionMaintainer> partitions = new TreeMap<>();
   private List<StoredManifest> manifests = StoredManifest.listAbsent();
@@ -70,7 +67,7 @@ public final class ArchiveMaintainer {
     this.changes = changes;
     this.view = view;
     this.expiryMillis = expiryMillis;
-    this.memory = memory;
+    this.memory = new ArchiveMemory(memory, scheduler);
     this.metrics = metrics;
   }
 
@@ -135,7 +132,8 @@ public final class ArchiveMaintainer {
         partitions
             .computeIfAbsent(
                 partition,
-                index -> new PartitionMaintainer(index, scheduler, store, settings, metrics))
+                index ->
+                    new PartitionMaintainer(index, scheduler, store, settings, memory, metrics))
             .setAssignment(logId, assignment);
       } else {
         partitions.remove(partition);
@@ -170,18 +168,11 @@ public final class ArchiveMaintainer {
 
   private void runPass(
       PartitionMaintainer partition, IntervalListing listing, Consumer<Boolean> callback) {
-    memory.reserveAsync(
-        (long) HEAP_BYTES_PER_STEP_BYTE * settings.stepBytes(),
-        scheduler::execute,
-        reservation ->
-            partition.runPass(
-                listing,
-                expiryMillis.getAsLong(),
-                Standbys.getErasedTime(changes.getClusterRecord()),
-                hasChanged -> {
-                  reservation.release();
-                  callback.accept(hasChanged);
-                }));
+    partition.runPass(
+        listing,
+        expiryMillis.getAsLong(),
+        Standbys.getErasedTime(changes.getClusterRecord()),
+        callback);
   }
 
   private void finishPasses(List<Interval> earlier, IntervalListing listing, boolean hasChanged) {

@@ -20,12 +20,19 @@ public final class ArchiveReader {
 
   private final Scheduler scheduler;
   private final StoreClient store;
+  private final ArchiveMemory memory;
 
   private interface Attempt {
     void start(ArchiveTask task, IntervalListing listing, StoredManifest stored);
   }
 
+  /** Creates a reader with a memory budget of its own. */
   public ArchiveReader(Scheduler scheduler, StoreClient store) {
+    this(scheduler, store, ArchiveMemory.createStandalone(scheduler));
+  }
+
+  ArchiveReader(Scheduler scheduler, StoreClient store, ArchiveMemory memory) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.store = store;
   }
@@ -83,8 +90,33 @@ public final class ArchiveReader {
         manifest -> PartitionRead.findWindowEnd(manifest, cursor) >= manifest.getEndTime(),
         1,
         (task, listing, stored) ->
-            new PartitionRead(task, cursor, maxTime, maxBytes, listing, stored, callback).start(),
+            new PartitionRead(
+                    task,
+                    cursor,
+                    maxTime,
+                    maxBytes,
+                    listing,
+                    stored,
+                    result -> finishPage(task, result, callback))
+                .start(),
         callback);
+  }
+
+  private static void finishPage(
+      ArchiveTask task, ArchiveResult result, Consumer<ArchiveResult> callback) {
+    if (result instanceof ArchiveResult.PartitionRecords page) {
+      LargeRecords.resolveReferences(
+          task,
+          page.records(),
+          records -> {
+            task.finish();
+            callback.accept(
+                new ArchiveResult.PartitionRecords(records, page.cursor(), page.hasMore()));
+          });
+    } else {
+      task.finish();
+      callback.accept(result);
+    }
   }
 
   /** Lists the interval objects only if the manifest satisfies {@code needsIntervals}. */
@@ -98,6 +130,7 @@ public final class ArchiveReader {
         new ArchiveTask(
             scheduler,
             store,
+            memory.createChild(),
             failure -> {
               if (failure.isStale() && attemptNumber < MAX_ATTEMPT_COUNT) {
                 startAttempt(partition, needsIntervals, attemptNumber + 1, attempt, callback);

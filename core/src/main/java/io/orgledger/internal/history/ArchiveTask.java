@@ -22,6 +22,9 @@ final class ArchiveTask {
   /** The records that one computation handles, in about a millisecond. */
   static final int SLICE_BYTES = 256 << 10;
 
+  /** Above a full block and one further record. */
+  private static final int MAX_SOURCE_OPEN_BYTES = 256 << 10;
+
   /** For a read that somebody waits for. */
   private static final int READ_CONCURRENCY = 32;
 
@@ -33,9 +36,14 @@ final class ArchiveTask {
 
   final Scheduler scheduler;
   final StoreClient store;
+
+  /** Closed when the task fails or finishes. */
+  final ArchiveMemory memory;
+
   private final Lifetime lifetime = new Lifetime();
   private final Consumer<Failure> onFailure;
   private int defaultConcurrency = READ_CONCURRENCY;
+  private long maxOpenBytes = PartitionTail.MAX_TAIL_BYTES;
 
   /**
    * Why an attempt has ended.
@@ -54,22 +62,48 @@ final class ArchiveTask {
 
   private record Outcome<T>(@Nullable T value, @Nullable CorruptObjectException error) {}
 
+  /** Creates a task that reads only metadata, or whose caller has reserved its memory. */
   ArchiveTask(Scheduler scheduler, StoreClient store, Consumer<Failure> onFailure) {
+    this(scheduler, store, ArchiveMemory.createStandalone(scheduler), onFailure);
+  }
+
+  ArchiveTask(
+      Scheduler scheduler, StoreClient store, ArchiveMemory memory, Consumer<Failure> onFailure) {
     this.scheduler = scheduler;
+    this.memory = memory;
     this.store = store.createScopedClient(lifetime::isActive);
     this.onFailure = onFailure;
   }
 
   static ArchiveTask createForMaintenance(
-      Scheduler scheduler, StoreClient store, Consumer<Failure> onFailure) {
-    var task = new ArchiveTask(scheduler, store, onFailure);
+      Scheduler scheduler,
+      StoreClient store,
+      ArchiveMemory memory,
+      HistorySettings settings,
+      Consumer<Failure> onFailure) {
+    var task = new ArchiveTask(scheduler, store, memory, onFailure);
     task.defaultConcurrency = MAINTENANCE_CONCURRENCY;
+    task.maxOpenBytes = settings.stepBytes();
     return task;
+  }
+
+  /** Returns a task with reservations of its own, which fails and ends together with this one. */
+  ArchiveTask createSubtask() {
+    return new ArchiveTask(
+        scheduler,
+        store,
+        memory.createChild(),
+        failure -> fail(failure.isStale(), failure.reason()));
+  }
+
+  /** Returns the limit of the decompressed records that a merge of {@code sourceCount} keeps. */
+  long getOpenBytes(int sourceCount) {
+    return Math.min(maxOpenBytes, (long) sourceCount * MAX_SOURCE_OPEN_BYTES);
   }
 
   void fail(boolean isStale, String reason) {
     if (store.isActive()) {
-      lifetime.close();
+      finish();
       onFailure.accept(new Failure(isStale, reason));
     }
   }
@@ -77,6 +111,7 @@ final class ArchiveTask {
   /** Cancels the requests that are still running, whose failures would start another attempt. */
   void finish() {
     lifetime.close();
+    memory.close();
   }
 
   <T> void invoke(Callback<T> callback, T value) {

@@ -1,6 +1,8 @@
 package io.orgledger.internal.history;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.ChangeBlock;
 import io.orgledger.internal.proto.ChangeRecord;
@@ -8,6 +10,7 @@ import io.orgledger.internal.store.Compression;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,9 @@ import java.util.List;
 public final class ChangeBlocks {
   /** Above a write's input, result, and new and old values together. */
   private static final int MAX_BLOCK_BYTES = 128 << 20;
+
+  /** The start of a block that has the length of its records: a tag and a varint. */
+  static final int HEADER_BYTES = Integer.BYTES + ObjectFormat.HEADER_BYTES + 6;
 
   private ChangeBlocks() {}
 
@@ -44,6 +50,34 @@ public final class ChangeBlocks {
         ObjectFormat.CHANGE_BLOCK.encode(compressRecords(records), FeatureLevel.LEVEL_3);
     return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, frame.size()))
         .concat(frame);
+  }
+
+  /** Returns the unverified length of the records in the block that starts with {@code header}. */
+  static int parseRecordsLength(String objectName, ByteString header)
+      throws CorruptObjectException {
+    CodedInputStream input =
+        header.substring(Integer.BYTES + ObjectFormat.HEADER_BYTES).newCodedInput();
+    try {
+      int length =
+          WireFormat.getTagFieldNumber(input.readTag()) == ChangeBlock.LENGTH_FIELD_NUMBER
+              ? input.readUInt32()
+              : 0;
+      if (length <= 0 || length > MAX_BLOCK_BYTES) {
+        throw new CorruptObjectException(objectName, "a block has length " + length);
+      }
+      return length;
+    } catch (IOException e) {
+      throw new CorruptObjectException(objectName, "malformed block: " + e.getMessage());
+    }
+  }
+
+  /** Returns how many bytes {@code blocks} lacks of its first block, or of that block's length. */
+  static long countMissingBytes(ByteString blocks) {
+    long frameLength =
+        blocks.size() < Integer.BYTES
+            ? 0
+            : blocks.substring(0, Integer.BYTES).asReadOnlyByteBuffer().getInt();
+    return Math.max(0, Integer.BYTES + frameLength - blocks.size());
   }
 
   /** Returns the length of the first block of {@code blocks}. */

@@ -229,8 +229,8 @@ public final class ChangeLog {
       PackedChanges.writeRecord(
           round, state.getVersion(), state.getNextDueMillis(), change, records);
     } else {
-      uploadLargeRecord(round, state, change, previousTime);
-      PackedChanges.writeReference(round, state.getVersion(), change.isErasure(), records);
+      int length = uploadLargeRecord(round, state, change, previousTime);
+      PackedChanges.writeReference(round, state.getVersion(), change.isErasure(), length, records);
     }
     PackedChanges.setTimes(records.getArray(), start, previousTime, time);
     openChunk.addTime(time);
@@ -262,7 +262,8 @@ public final class ChangeLog {
     };
   }
 
-  private void uploadLargeRecord(
+  /** Returns the packed length of the record. */
+  private int uploadLargeRecord(
       LoggedRound round, KeyState state, CapturedChange change, long previousTime) {
     var record = new WireBuffer(0);
     PackedChanges.writeRecord(round, state.getVersion(), state.getNextDueMillis(), change, record);
@@ -276,6 +277,7 @@ public final class ChangeLog {
             .build();
     largeRecords.uploadRecord(HistoryNames.getLargeRecordName(reference), record);
     round.requireRun(state.getVersion());
+    return record.getLength();
   }
 
   /** Returns whether writes have records, so that a head may save them only under rule 49. */

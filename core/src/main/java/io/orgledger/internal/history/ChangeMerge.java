@@ -1,29 +1,33 @@
 package io.orgledger.internal.history;
 
-import static java.util.Objects.requireNonNull;
-
 import io.orgledger.internal.store.CorruptObjectException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
-/** Merges sources in the order of key hash and time, and drops the repetitions of a record. */
+/**
+ * Merges sources in the order of key hash and time, and drops the repetitions of a record. The
+ * sources share a fixed size of decompressed records, however many they are.
+ */
 final class ChangeMerge {
   private final ArchiveTask task;
   private final List<ChangeSource> sources;
   private final Sink sink;
   private final PriorityQueue<ChangeSource> readySources =
       new PriorityQueue<>(ChangeMerge::compareSources);
+  private final long sourceOpenBytes;
 
   /** The sources that have no current record, and may have further ones. */
   private final Deque<ChangeSource> unpositionedSources;
 
-  // The last record that the sink has got.
-  private byte @Nullable [] lastRecords;
-  private int lastOffset;
+  /** What the sink has got at the last position, which keys with the same hash can share. */
+  private final List<ByteBuffer> lastRecords = new ArrayList<>();
+
+  private long lastKeyHash = Long.MIN_VALUE;
+  private long lastTime;
 
   /** Receives packed records, off the protocol thread. */
   interface Sink {
@@ -47,6 +51,7 @@ final class ChangeMerge {
     this.sources = sources;
     this.sink = sink;
     unpositionedSources = new ArrayDeque<>(sources);
+    sourceOpenBytes = task.getOpenBytes(sources.size()) / Math.max(1, sources.size());
   }
 
   static void mergeSources(
@@ -62,21 +67,23 @@ final class ChangeMerge {
     task.<ChangeSource, Boolean>mapAll(
         isStarved ? sources.stream().filter(ChangeSource::needsLoad).toList() : List.of(),
         (source, onLoaded) -> source.loadBlocks(task, () -> onLoaded.accept(true)),
-        unused -> task.compute(this::runSlice, progress -> finishSlice(progress, callback)));
+        unused -> {
+          if (isStarved) {
+            // A source needs a whole stored block, which can exceed its range.
+            task.memory.step.coverBytes(
+                sources.stream().mapToLong(ChangeSource::getHeapBytes).sum()
+                    + task.getOpenBytes(sources.size()));
+          }
+          task.compute(this::runSlice, progress -> finishSlice(progress, callback));
+        });
   }
 
   private void finishSlice(Progress progress, ArchiveTask.Callback<Result> callback)
       throws CorruptObjectException {
     if (progress == Progress.RUNNING) {
       runSlices(callback);
-    } else if (lastRecords == null) {
-      callback.accept(new Result(progress == Progress.COMPLETE, Long.MIN_VALUE, 0));
     } else {
-      callback.accept(
-          new Result(
-              progress == Progress.COMPLETE,
-              PackedChanges.getKeyHash(lastRecords, lastOffset),
-              PackedChanges.getTime(lastRecords, lastOffset)));
+      callback.accept(new Result(progress == Progress.COMPLETE, lastKeyHash, lastTime));
     }
   }
 
@@ -86,9 +93,9 @@ final class ChangeMerge {
       ChangeSource source = unpositionedSources.element();
       if (sliceBytes >= ArchiveTask.SLICE_BYTES) {
         return Progress.RUNNING;
-      } else if (source.findRecord()) {
+      } else if (source.findRecord(sourceOpenBytes)) {
         readySources.add(source);
-        sliceBytes += source.records.length / 4;
+        sliceBytes += source.pollDecompressedBytes() / 4;
       } else if (source.hasUnloadedBlocks()) {
         return Progress.RUNNING;
       }
@@ -99,14 +106,11 @@ final class ChangeMerge {
       if (sink.isFull() && !hasLastPosition(source)) {
         return Progress.FULL;
       }
-      sliceBytes += PackedChanges.getLength(source.records, source.offset);
-      if (!repeatsLastRecord(source)) {
-        sink.addRecord(source.records, source.offset);
-        lastRecords = source.records;
-        lastOffset = source.offset;
-      }
+      source.openRecord(sourceOpenBytes);
+      sliceBytes += passRecord(source);
       source.skipRecord();
-      boolean hasRecord = source.findRecord();
+      boolean hasRecord = source.findRecord(sourceOpenBytes);
+      sliceBytes += source.pollDecompressedBytes() / 4;
       if (hasRecord ? sliceBytes >= ArchiveTask.SLICE_BYTES : source.hasUnloadedBlocks()) {
         unpositionedSources.add(source);
         return Progress.RUNNING;
@@ -122,34 +126,29 @@ final class ChangeMerge {
     return Progress.COMPLETE;
   }
 
-  private boolean hasLastPosition(ChangeSource source) {
-    return lastRecords != null
-        && PackedChanges.getTime(lastRecords, lastOffset) == source.time
-        && PackedChanges.getKeyHash(lastRecords, lastOffset) == source.keyHash;
-  }
-
-  private boolean repeatsLastRecord(ChangeSource source) {
-    return hasLastPosition(source)
-        && compareBytes(requireNonNull(lastRecords), lastOffset, source) == 0;
-  }
-
-  /** Only repetitions, and keys with the same hash, have the same position. */
-  private static int compareSources(ChangeSource left, ChangeSource right) {
-    if (left.keyHash != right.keyHash) {
-      return Long.compare(left.keyHash, right.keyHash);
+  /** Passes the current record to the sink unless it is a repetition, and returns its length. */
+  private int passRecord(ChangeSource source) throws CorruptObjectException {
+    if (!hasLastPosition(source)) {
+      lastRecords.clear();
+      lastKeyHash = source.keyHash;
+      lastTime = source.time;
     }
-    return left.time != right.time
-        ? Long.compare(left.time, right.time)
-        : compareBytes(left.records, left.offset, right);
+    int length = PackedChanges.getLength(source.records, source.offset);
+    ByteBuffer record = ByteBuffer.wrap(source.records, source.offset, length);
+    if (!lastRecords.contains(record)) {
+      sink.addRecord(source.records, source.offset);
+      lastRecords.add(record);
+    }
+    return length;
   }
 
-  private static int compareBytes(byte[] records, int offset, ChangeSource source) {
-    return Arrays.compare(
-        records,
-        offset,
-        offset + PackedChanges.getLength(records, offset),
-        source.records,
-        source.offset,
-        source.offset + PackedChanges.getLength(source.records, source.offset));
+  private boolean hasLastPosition(ChangeSource source) {
+    return !lastRecords.isEmpty() && lastTime == source.time && lastKeyHash == source.keyHash;
+  }
+
+  private static int compareSources(ChangeSource left, ChangeSource right) {
+    return left.keyHash != right.keyHash
+        ? Long.compare(left.keyHash, right.keyHash)
+        : Long.compare(left.time, right.time);
   }
 }

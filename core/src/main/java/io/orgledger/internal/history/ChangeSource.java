@@ -1,5 +1,6 @@
 package io.orgledger.internal.history;
 
+import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.BlockIndex;
 import io.orgledger.internal.proto.ChangeBounds;
 import io.orgledger.internal.proto.ChangeFile;
@@ -10,13 +11,18 @@ import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A cursor over the matching records of a section or of consecutive files, which it loads. */
+/**
+ * A cursor over the matching records of a section or of consecutive files, which it loads. It keeps
+ * only a bounded part of a block decompressed, and decompresses the block again for the next part.
+ */
 final class ChangeSource {
   private static final byte[] NO_RECORDS = new byte[0];
 
@@ -28,7 +34,20 @@ final class ChangeSource {
   private final int rangeBytes;
   private long loadedBytes;
 
-  /** The current block, and the offset of the current record in it. */
+  /** The unread range of a section, which continues the only loaded range. */
+  private @Nullable GetRequest sectionRemainder;
+
+  /** The offset in the first loaded block of the first record that has not been open. */
+  private int blockOffset;
+
+  /** Whether the record at {@link #blockOffset} matches, and has the next two fields' position. */
+  private boolean hasDeferredRecord;
+
+  private long deferredKeyHash;
+  private long deferredTime;
+  private long decompressedBytes;
+
+  /** The open records, and the offset of the current one after {@link #openRecord}. */
   byte[] records = NO_RECORDS;
 
   int offset;
@@ -42,8 +61,9 @@ final class ChangeSource {
   }
 
   static ChangeSource ofSection(StoredBlocks section, ChangeFilter filter) {
-    var source = new ChangeSource(filter, "", 0);
+    var source = new ChangeSource(filter, "", section.blocks().size());
     source.addRange(section);
+    source.sectionRemainder = section.remainder();
     return source;
   }
 
@@ -85,7 +105,10 @@ final class ChangeSource {
     }
   }
 
-  /** Opens a source for each of {@code runs} that {@code filter} overlaps. */
+  /**
+   * Opens a source for each of {@code runs} that {@code filter} overlaps. Reserves their ranges and
+   * open records, and an output of the ranges' size.
+   */
   static void openRemainingRecords(
       ArchiveTask task,
       StoredManifest stored,
@@ -102,7 +125,16 @@ final class ChangeSource {
                 task,
                 run,
                 files -> onOpened.accept(ofFiles(stored.partition(), files, filter, rangeBytes))),
-        callback);
+        sources -> {
+          long storedBytes =
+              sources.stream()
+                  .flatMap(source -> source.files.stream())
+                  .mapToLong(ChangeFile::getBlocksLength)
+                  .sum();
+          task.memory.step.reserveBytes(
+              2 * Math.min(storedBytes, 2L * totalRangeBytes) + task.getOpenBytes(sources.size()),
+              () -> task.invoke(callback, sources));
+        });
   }
 
   private void addRange(StoredBlocks range) {
@@ -113,15 +145,37 @@ final class ChangeSource {
   }
 
   boolean hasUnloadedBlocks() {
-    return !ranges.isEmpty() || !files.isEmpty();
+    return sectionRemainder != null || !ranges.isEmpty() || !files.isEmpty();
+  }
+
+  /** Returns the size of the stored blocks and the open records. */
+  long getHeapBytes() {
+    return loadedBytes + records.length;
+  }
+
+  /** Returns the bytes that have been decompressed since the previous call. */
+  long pollDecompressedBytes() {
+    long byteCount = decompressedBytes;
+    decompressedBytes = 0;
+    return byteCount;
+  }
+
+  private long countMissingBytes() {
+    return sectionRemainder == null || loadedRanges.isEmpty()
+        ? 0
+        : ChangeBlocks.countMissingBytes(loadedRanges.element().blocks());
   }
 
   /** Holds early, so that the sources of a merge load together. */
   boolean needsLoad() {
-    return hasUnloadedBlocks() && loadedBytes <= rangeBytes / 2;
+    return hasUnloadedBlocks() && (loadedBytes <= rangeBytes / 2 || countMissingBytes() > 0);
   }
 
   void loadBlocks(ArchiveTask task, Runnable onLoaded) {
+    if (sectionRemainder != null) {
+      extendSection(task, sectionRemainder, onLoaded);
+      return;
+    }
     GetRequest range = ranges.poll();
     ChangeFile file = range == null ? files.poll() : null;
     if (range != null) {
@@ -136,6 +190,25 @@ final class ChangeSource {
     } else {
       listRanges(task, file, unused -> loadBlocks(task, onLoaded));
     }
+  }
+
+  private void extendSection(ArchiveTask task, GetRequest remainder, Runnable onLoaded) {
+    String name = remainder.name();
+    int length = (int) Math.min(remainder.length(), Math.max(rangeBytes, countMissingBytes()));
+    task.readContent(
+        GetRequest.ofRange(name, remainder.offset(), length),
+        blocks -> {
+          StoredBlocks loaded = loadedRanges.poll();
+          loadedRanges.add(
+              new StoredBlocks(name, loaded == null ? blocks : loaded.blocks().concat(blocks)));
+          loadedBytes += blocks.size();
+          sectionRemainder =
+              length == remainder.length()
+                  ? null
+                  : GetRequest.ofRange(
+                      name, remainder.offset() + length, remainder.length() - length);
+          onLoaded.run();
+        });
   }
 
   /** Adds the ranges of {@code file} that the filter overlaps, and passes on all unloaded ones. */
@@ -175,8 +248,11 @@ final class ChangeSource {
     offset += PackedChanges.getLength(records, offset);
   }
 
-  /** Moves to the first matching record from the current one on; false if none is loaded. */
-  boolean findRecord() throws CorruptObjectException {
+  /**
+   * Sets the position to that of the first matching record from the current one on; false if none
+   * is loaded. Keeps at most {@code maxOpenBytes} of a further block.
+   */
+  boolean findRecord(long maxOpenBytes) throws CorruptObjectException {
     while (true) {
       for (; offset < records.length; skipRecord()) {
         if (filter.matchesRecord(records, offset)) {
@@ -185,19 +261,65 @@ final class ChangeSource {
           return true;
         }
       }
-      StoredBlocks range = loadedRanges.poll();
+      records = NO_RECORDS;
       offset = 0;
-      if (range == null) {
-        records = NO_RECORDS;
+      if (hasDeferredRecord) {
+        keyHash = deferredKeyHash;
+        time = deferredTime;
+        return true;
+      }
+      if (loadedRanges.isEmpty() || countMissingBytes() > 0) {
         return false;
       }
-      records = ChangeBlocks.decodeFirstBlock(range.objectName(), range.blocks());
-      int length = ChangeBlocks.getFirstLength(range.objectName(), range.blocks());
-      loadedBytes -= length;
-      if (length < range.blocks().size()) {
-        loadedRanges.addFirst(
-            new StoredBlocks(range.objectName(), range.blocks().substring(length)));
+      openBlock(maxOpenBytes);
+    }
+  }
+
+  /** Puts the record that {@link #findRecord} has found at {@link #offset}, whatever its size. */
+  void openRecord(long maxOpenBytes) throws CorruptObjectException {
+    if (records.length == 0) {
+      openBlock(maxOpenBytes);
+    }
+  }
+
+  /** Opens the next matching records of the first loaded block, and at least a deferred one. */
+  private void openBlock(long maxOpenBytes) throws CorruptObjectException {
+    StoredBlocks range = loadedRanges.element();
+    byte[] block = ChangeBlocks.decodeFirstBlock(range.objectName(), range.blocks());
+    decompressedBytes += block.length;
+    if (blockOffset == 0 && block.length <= maxOpenBytes) {
+      records = block;
+      dropBlock();
+      return;
+    }
+    var open = new WireBuffer(0);
+    for (; blockOffset < block.length; blockOffset += PackedChanges.getLength(block, blockOffset)) {
+      if (filter.matchesRecord(block, blockOffset)) {
+        int length = PackedChanges.getLength(block, blockOffset);
+        if (!hasDeferredRecord && open.getLength() + length > maxOpenBytes) {
+          hasDeferredRecord = true;
+          deferredKeyHash = PackedChanges.getKeyHash(block, blockOffset);
+          deferredTime = PackedChanges.getTime(block, blockOffset);
+          break;
+        }
+        hasDeferredRecord = false;
+        open.writeBytes(block, blockOffset, length);
       }
+    }
+    records = Arrays.copyOf(open.getArray(), open.getLength());
+    if (blockOffset == block.length) {
+      dropBlock();
+    }
+  }
+
+  private void dropBlock() throws CorruptObjectException {
+    StoredBlocks range = loadedRanges.remove();
+    int length = ChangeBlocks.getFirstLength(range.objectName(), range.blocks());
+    loadedBytes -= length;
+    blockOffset = 0;
+    hasDeferredRecord = false;
+    if (length < range.blocks().size()) {
+      loadedRanges.addFirst(new StoredBlocks(range.objectName(), range.blocks().substring(length)));
     }
   }
 }

@@ -12,10 +12,14 @@ import java.util.function.Consumer;
  */
 public record CopyFailure(boolean isTransient, String reason) {
   static ArchiveTask createTask(
-      Scheduler scheduler, StoreClient store, Consumer<CopyFailure> onFailure) {
+      Scheduler scheduler,
+      StoreClient store,
+      ArchiveMemory memory,
+      Consumer<CopyFailure> onFailure) {
     return new ArchiveTask(
         scheduler,
         store,
+        memory.createChild(),
         failure -> onFailure.accept(new CopyFailure(failure.isStale(), failure.reason())));
   }
 }

@@ -7,13 +7,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Reads one page of several partitions, with one listing of the interval objects. */
 public final class FeedRead {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  /** Each partition that is read holds up to {@link PartitionTail#MAX_TAIL_BYTES}. */
+  /** The partitions that are read at a time, if the memory budget has room for them. */
   private static final int MAX_CONCURRENCY = 8;
 
   /** A step reads one window of each partition. Bounds the duration of a sparse page. */
@@ -21,27 +22,38 @@ public final class FeedRead {
 
   private final Scheduler scheduler;
   private final StoreClient store;
+  private final ArchiveMemory memory;
+  private final LongConsumer onPageGrown;
   private final FeedCursor start;
   private final Limits limits;
   private final Consumer<Page> onPage;
   private final Consumer<ArchiveResult> onFailure;
 
-  /** The bounds of a page. It can exceed {@code maxBytes} by one record of each partition. */
+  /** The bounds of a page, which one large record and a small one of each partition can exceed. */
   public record Limits(int maxCount, long maxBytes, long maxTime) {}
 
   /** Records in the order of versions for each key, and the position after them. */
   public record Page(List<ChangeRecord> records, FeedCursor cursor, boolean hasMore) {}
 
-  /** {@code onFailure} gets a {@code Gap} or {@code Corrupt}. */
+  /**
+   * Creates a read.
+   *
+   * @param onPageGrown gets the heap of the page's records, which the caller must count
+   * @param onFailure gets a {@code Gap} or {@code Corrupt}
+   */
   public FeedRead(
       Scheduler scheduler,
       StoreClient store,
+      ArchiveMemory memory,
       FeedCursor start,
       Limits limits,
+      LongConsumer onPageGrown,
       Consumer<Page> onPage,
       Consumer<ArchiveResult> onFailure) {
     this.scheduler = scheduler;
     this.store = store;
+    this.memory = memory;
+    this.onPageGrown = onPageGrown;
     this.start = start;
     this.limits = limits;
     this.onPage = onPage;
@@ -57,6 +69,7 @@ public final class FeedRead {
         new ArchiveTask(
             scheduler,
             store,
+            memory.createChild(),
             failure -> {
               if (failure.isStale() && attemptNumber < MAX_ATTEMPT_COUNT) {
                 startAttempt(attemptNumber + 1);
@@ -85,6 +98,7 @@ public final class FeedRead {
     private final List<Integer> openIndexes = new ArrayList<>();
 
     private long remainingBytes = limits.maxBytes;
+    private long heapBytes;
 
     Attempt(ArchiveTask task, IntervalListing listing, List<StoredManifest> manifests) {
       this.task = task;
@@ -100,8 +114,7 @@ public final class FeedRead {
           || remainingCount <= 0
           || remainingBytes <= 0
           || (stepNumber > MAX_STEP_COUNT && !positions.equals(start.positions()))) {
-        var cursor = new FeedCursor(start.firstPartition(), positions);
-        onPage.accept(new Page(records, cursor, !openIndexes.isEmpty()));
+        finishPage();
         return;
       }
       List<Integer> indexes =
@@ -114,26 +127,61 @@ public final class FeedRead {
           indexes,
           MAX_CONCURRENCY,
           (index, onRead) ->
-              new PartitionRead(
-                      task,
-                      positions.get(index),
-                      limits.maxTime,
-                      maxBytes,
-                      listing,
-                      manifests.get(index),
-                      onRead)
-                  .start(remainingCount / indexes.size()),
+              readPartition(index, maxBytes, remainingCount / indexes.size(), onRead),
           results -> finishStep(stepNumber, indexes, results));
+    }
+
+    private void readPartition(
+        int index, long maxBytes, int maxCount, Consumer<ArchiveResult> onRead) {
+      ArchiveTask subtask = task.createSubtask();
+      new PartitionRead(
+              subtask,
+              positions.get(index),
+              limits.maxTime,
+              maxBytes,
+              listing,
+              manifests.get(index),
+              result -> {
+                if (result instanceof ArchiveResult.PartitionRecords page) {
+                  page.records()
+                      .forEach(
+                          record ->
+                              heapBytes +=
+                                  (long) RecordCollector.HEAP_FACTOR * record.getSerializedSize());
+                  onPageGrown.accept(heapBytes);
+                }
+                subtask.finish();
+                onRead.accept(result);
+              })
+          .start(maxCount);
+    }
+
+    private void finishPage() {
+      LargeRecords.resolveReferences(
+          task,
+          records,
+          resolved -> {
+            onPageGrown.accept(
+                heapBytes + records.stream().mapToLong(ChangeRecord::getReferencedLength).sum());
+            task.finish();
+            var cursor = new FeedCursor(start.firstPartition(), positions);
+            onPage.accept(new Page(resolved, cursor, !openIndexes.isEmpty()));
+          });
     }
 
     private void finishStep(int stepNumber, List<Integer> indexes, List<ArchiveResult> results) {
       for (int resultIndex = 0; resultIndex < results.size(); resultIndex++) {
         if (!(results.get(resultIndex) instanceof ArchiveResult.PartitionRecords page)) {
+          task.finish();
           onFailure.accept(results.get(resultIndex));
           return;
         }
+        if (remainingBytes <= 0 && page.records().stream().anyMatch(ChangeRecord::getIsReference)) {
+          // The partition keeps its position for the next page.
+          continue;
+        }
         records.addAll(page.records());
-        page.records().forEach(record -> remainingBytes -= record.getSerializedSize());
+        page.records().forEach(record -> remainingBytes -= LargeRecords.getSizeBytes(record));
         positions.set(indexes.get(resultIndex), page.cursor());
         if (!page.hasMore()) {
           openIndexes.remove(indexes.get(resultIndex));

@@ -34,9 +34,15 @@ public final class InboxWindow {
     private final StoreClient store;
     private final StoreClient inboxStore;
     private final HistorySettings settings;
+    private final ArchiveMemory memory;
 
     public Reader(
-        Scheduler scheduler, StoreClient store, StoreClient inboxStore, HistorySettings settings) {
+        Scheduler scheduler,
+        StoreClient store,
+        StoreClient inboxStore,
+        HistorySettings settings,
+        ArchiveMemory memory) {
+      this.memory = memory;
       this.scheduler = scheduler;
       this.store = store;
       this.inboxStore = inboxStore;
@@ -54,7 +60,7 @@ public final class InboxWindow {
         long cutTime,
         Consumer<@Nullable InboxWindow> callback,
         Consumer<CopyFailure> onFailure) {
-      ArchiveTask task = CopyFailure.createTask(scheduler, store, onFailure);
+      ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
       ArchiveTask inboxTask = RunCopy.createSourceTask(task, inboxStore);
       StoredManifest.ofAbsent(partition)
           .reload(
@@ -69,15 +75,18 @@ public final class InboxWindow {
                 ChangeRun window =
                     RunCopy.selectWindow(inbox.manifest(), Math.max(appliedTime, startTime));
                 long endTime = Math.min(window.getEndTime(), cutTime);
-                callback.accept(
-                    endTime <= window.getAfterTime()
-                        ? null
-                        : new InboxWindow(
-                            task,
-                            inboxTask,
-                            settings,
-                            inbox,
-                            window.toBuilder().setEndTime(endTime).build()));
+                if (endTime <= window.getAfterTime()) {
+                  task.finish();
+                  callback.accept(null);
+                } else {
+                  callback.accept(
+                      new InboxWindow(
+                          task,
+                          inboxTask,
+                          settings,
+                          inbox,
+                          window.toBuilder().setEndTime(endTime).build()));
+                }
               });
     }
   }
@@ -95,6 +104,11 @@ public final class InboxWindow {
     this.window = window;
   }
 
+  /** Releases the window's memory. No other method may follow. */
+  public void close() {
+    task.finish();
+  }
+
   public long getEndTime() {
     return window.getEndTime();
   }
@@ -110,12 +124,15 @@ public final class InboxWindow {
         inbox.manifest().getRunsList(),
         createFilter(window),
         READ_AHEAD_BYTES,
-        sources -> new PageReader(sources, pageBytes, consumer, onRead).startPage());
+        sources ->
+            task.memory.step.reserveBytes(
+                RecordCollector.HEAP_FACTOR * pageBytes,
+                new PageReader(sources, pageBytes, consumer, onRead)::startPage));
   }
 
   /**
-   * Each page costs each of its keys a checkpoint. The size of a large record is known only after
-   * its read, so a page grows in steps until it is full.
+   * Each page costs each of its keys a checkpoint. A reference without a length ends a merge, so a
+   * page grows in steps until it is full.
    */
   private final class PageReader {
     private final List<ChangeSource> sources;
@@ -135,6 +152,7 @@ public final class InboxWindow {
     }
 
     void startPage() {
+      task.memory.largeRecords.release();
       fillPage(new ArrayList<>(), pageBytes);
     }
 
@@ -145,26 +163,33 @@ public final class InboxWindow {
           sources,
           collector,
           result ->
-              RecordCollector.resolveReferences(
+              LargeRecords.measureReferences(
                   inboxTask,
                   collector.records,
                   records -> {
                     page.addAll(records);
-                    long sizeBytes =
-                        records.stream().mapToLong(ChangeRecord::getSerializedSize).sum();
-                    if (result.isComplete()) {
-                      consumer.accept(new Page(page, /* isLast= */ true), onRead);
-                    } else if (sizeBytes < remainingBytes) {
-                      fillPage(page, remainingBytes - sizeBytes);
+                    long sizeBytes = records.stream().mapToLong(LargeRecords::getSizeBytes).sum();
+                    if (result.isComplete() || sizeBytes >= remainingBytes) {
+                      passPage(page, result.isComplete());
                     } else {
-                      consumer.accept(new Page(page, /* isLast= */ false), this::startPage);
+                      fillPage(page, remainingBytes - sizeBytes);
                     }
                   }));
+    }
+
+    private void passPage(List<ChangeRecord> records, boolean isLast) {
+      LargeRecords.resolveReferences(
+          inboxTask,
+          records,
+          resolved ->
+              consumer.accept(new Page(resolved, isLast), isLast ? onRead : this::startPage));
     }
   }
 
   /** Adds the records that the standby's archive lacks. Their erasures are then pending there. */
   public void archiveRecords(Runnable onArchived) {
+    task.memory.largeRecords.release();
+    task.memory.step.release();
     StoredManifest.ofAbsent(inbox.partition())
         .reload(
             task,
@@ -204,8 +229,10 @@ public final class InboxWindow {
    * @param expiryMillis the epoch time from which the retention counts back, or 0 if unknown
    */
   public void maintainArchive(long expiryMillis, Metrics metrics, Runnable onMaintained) {
+    task.memory.step.release();
     var maintainer =
-        new PartitionMaintainer(inbox.partition(), task.scheduler, task.store, settings, metrics);
+        new PartitionMaintainer(
+            inbox.partition(), task.scheduler, task.store, settings, task.memory, metrics);
     maintainer.runPass(
         new IntervalListing(List.of(), Set.of(), /* maxTime= */ 0),
         expiryMillis,

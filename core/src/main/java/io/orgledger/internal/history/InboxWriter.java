@@ -21,6 +21,7 @@ public final class InboxWriter {
   private final Scheduler scheduler;
   private final StoreClient inboxStore;
   private final HistorySettings settings;
+  private final ArchiveMemory memory;
   private StoredManifest source;
   private StoredManifest inbox;
   private long sweptSequence;
@@ -35,7 +36,12 @@ public final class InboxWriter {
   public record Position(long shippedTime, long erasedTime, boolean hasMore) {}
 
   public InboxWriter(
-      int partition, Scheduler scheduler, StoreClient inboxStore, HistorySettings settings) {
+      int partition,
+      Scheduler scheduler,
+      StoreClient inboxStore,
+      HistorySettings settings,
+      ArchiveMemory memory) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.inboxStore = inboxStore;
     this.settings = settings;
@@ -50,8 +56,13 @@ public final class InboxWriter {
       StandbyProgress.Partition progress,
       Consumer<Position> callback,
       Consumer<CopyFailure> onFailure) {
-    ArchiveTask task = CopyFailure.createTask(scheduler, inboxStore, onFailure);
-    var step = new Step(task, RunCopy.createSourceTask(task, primary), listing.listing, callback);
+    ArchiveTask task = CopyFailure.createTask(scheduler, inboxStore, memory, onFailure);
+    Consumer<Position> onShipped =
+        position -> {
+          task.finish();
+          callback.accept(position);
+        };
+    var step = new Step(task, RunCopy.createSourceTask(task, primary), listing.listing, onShipped);
     loadInbox(
         task,
         () ->
@@ -60,7 +71,7 @@ public final class InboxWriter {
 
   /** Deletes all records, and makes every later or running step add none (safety rule 56). */
   public void closeInbox(Runnable onClosed, Consumer<CopyFailure> onFailure) {
-    ArchiveTask task = CopyFailure.createTask(scheduler, inboxStore, onFailure);
+    ArchiveTask task = CopyFailure.createTask(scheduler, inboxStore, memory, onFailure);
     loadInbox(
         task,
         () -> {
@@ -72,7 +83,15 @@ public final class InboxWriter {
               .setHasExpiredRuns(true)
               .clearRuns()
               .clearPendingErasures();
-          update.dropObjects(inbox.manifest().getRunsList(), () -> commitUpdate(update, onClosed));
+          update.dropObjects(
+              inbox.manifest().getRunsList(),
+              () ->
+                  commitUpdate(
+                      update,
+                      () -> {
+                        task.finish();
+                        onClosed.run();
+                      }));
         });
   }
 

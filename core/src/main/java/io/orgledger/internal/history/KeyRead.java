@@ -135,7 +135,10 @@ final class KeyRead {
                 .listRanges(task, file, onListed),
         rangeLists -> {
           rangeLists.forEach(ranges::addRanges);
-          scanRanges(() -> scanFiles(files.subList(count, files.size()), next));
+          task.memory.step.release();
+          task.memory.step.reserveBytes(
+              ranges.hasRanges() ? ranges.estimateHeapBytes() + task.getOpenBytes(1) : 0,
+              () -> scanRanges(() -> scanFiles(files.subList(count, files.size()), next)));
         });
   }
 
@@ -169,6 +172,7 @@ final class KeyRead {
       finishLastPage();
       return;
     }
+    task.memory.step.release();
     var tailRange =
         new PartitionTail.Range(scannedTime, latest.getMaxTime(), PartitionTail.MAX_TAIL_BYTES);
     PartitionTail.load(
@@ -189,6 +193,7 @@ final class KeyRead {
   }
 
   private void scanLog(Root root) {
+    task.memory.step.release();
     LogTail.openSources(
         task,
         listing.intervals(),
@@ -225,12 +230,13 @@ final class KeyRead {
       reportGap(latest.version() + 1, latest.time());
     } else if (isComplete || (last != null && (collector.isFull() || mayArriveLater()))) {
       collector = createCollector(latest, range, pageBytes);
-      RecordCollector.resolveReferences(
+      LargeRecords.resolveReferences(
           task,
           records,
           resolved -> {
             if (callback.receiveResult(new ArchiveResult.KeyRecords(resolved, isComplete))
                 && !isComplete) {
+              task.memory.largeRecords.release();
               next.run();
             }
           });

@@ -27,6 +27,7 @@ public final class KeyStream {
 
   private final Scheduler scheduler;
   private final StoreClient store;
+  private final ArchiveMemory memory;
   private final KeyPosition latest;
   private final @Nullable Root root;
   private final Predicate<List<ChangeRecord>> visitor;
@@ -45,6 +46,7 @@ public final class KeyStream {
   public KeyStream(
       Scheduler scheduler,
       StoreClient store,
+      ArchiveMemory memory,
       KeyPosition latest,
       @Nullable Root root,
       KeyRange range,
@@ -52,6 +54,7 @@ public final class KeyStream {
       Consumer<@Nullable ArchiveResult> onEnded) {
     this.scheduler = scheduler;
     this.store = store;
+    this.memory = memory;
     this.latest = latest;
     this.root = root;
     this.visitor = visitor;
@@ -65,7 +68,8 @@ public final class KeyStream {
       return;
     }
     Root logRoot = root;
-    var task = new ArchiveTask(scheduler, store, failure -> readClosedRecords());
+    var task =
+        new ArchiveTask(scheduler, store, memory.createChild(), failure -> readClosedRecords());
     KeyRead.Receiver onResult =
         result -> {
           if (result instanceof ArchiveResult.KeyRecords page) {
@@ -94,7 +98,7 @@ public final class KeyStream {
   }
 
   private void readClosedRecords() {
-    new ArchiveReader(scheduler, store)
+    new ArchiveReader(scheduler, store, memory)
         .readKeyPages(latest, () -> remainder, PAGE_BYTES, this::handleClosedResult);
   }
 

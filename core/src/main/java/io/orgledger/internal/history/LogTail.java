@@ -15,7 +15,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -24,10 +25,10 @@ import java.util.stream.Stream;
  * objects and of its root. They may be incomplete, which the chain of a key's records shows.
  */
 final class LogTail {
-  /** Each open section keeps one block uncompressed. */
+  /** Bounds the requests of one attempt. */
   private static final int MAX_SECTION_COUNT = 64;
 
-  /** A larger root belongs to a log whose archive is behind. */
+  /** A larger root or block belongs to a log whose archive is behind, or to a large commit. */
   private static final int MAX_ROOT_BYTES = 8 << 20;
 
   private LogTail() {}
@@ -75,7 +76,12 @@ final class LogTail {
             task.compute(
                 () -> openRoot(root, filter),
                 source ->
-                    callback.accept(Stream.concat(sources.stream(), Stream.of(source)).toList())));
+                    task.memory.step.reserveBytes(
+                        source.getHeapBytes(),
+                        () ->
+                            task.invoke(
+                                callback,
+                                Stream.concat(sources.stream(), Stream.of(source)).toList()))));
   }
 
   private static void readSections(
@@ -84,41 +90,71 @@ final class LogTail {
       int partition,
       ChangeFilter filter,
       ArchiveTask.Callback<List<ChangeSource>> callback) {
-    task.<Interval, ChangeSource>mapAll(
+    PartitionTail.reserveSections(
+        task,
         intervals,
-        (interval, onOpened) ->
-            PartitionTail.readSection(
-                task,
-                interval,
-                partition,
-                new HashSet<>(),
-                section -> onOpened.accept(ChangeSource.ofSection(section, filter))),
-        callback);
+        partition,
+        PartitionTail.MAX_TAIL_BYTES,
+        rangeBytes ->
+            task.<Interval, ChangeSource>mapAll(
+                intervals,
+                (interval, onOpened) ->
+                    PartitionTail.readSection(
+                        task,
+                        interval,
+                        partition,
+                        rangeBytes,
+                        new HashSet<>(),
+                        section -> onOpened.accept(ChangeSource.ofSection(section, filter))),
+                callback));
   }
 
+  /** Returns the root's first matching records, up to the size of a tail. */
   private static ChangeSource openRoot(Root root, ChangeFilter filter)
       throws CorruptObjectException {
-    SortedMap<Long, byte[]> recordsByTime = new TreeMap<>();
-    if (root.getSerializedSize() <= MAX_ROOT_BYTES) {
-      String rootName = ObjectNames.getRootName(root.getLogId());
-      for (ByteString batch : root.getBatchesList()) {
-        for (ChangeBlock block : parseBatch(rootName, batch).getChangesList()) {
-          byte[] records = ChangeBlocks.decompressBlock(rootName, block);
-          for (int offset = 0;
-              offset < records.length;
-              offset += PackedChanges.getLength(records, offset)) {
-            if (filter.matchesRecord(records, offset)) {
-              int end = offset + PackedChanges.getLength(records, offset);
-              recordsByTime.put(
-                  PackedChanges.getTime(records, offset), Arrays.copyOfRange(records, offset, end));
-            }
-          }
+    if (root.getSerializedSize() > MAX_ROOT_BYTES) {
+      return ChangeSource.ofRecords(new byte[0], filter);
+    }
+    NavigableMap<Long, byte[]> recordsByTime = new TreeMap<>();
+    ChangeFilter remaining = filter;
+    long totalBytes = 0;
+    String rootName = ObjectNames.getRootName(root.getLogId());
+    for (ByteString batch : root.getBatchesList()) {
+      for (ChangeBlock block : parseBatch(rootName, batch).getChangesList()) {
+        if (block.getLength() > MAX_ROOT_BYTES) {
+          return ChangeSource.ofRecords(new byte[0], filter);
+        }
+        totalBytes +=
+            addRecords(ChangeBlocks.decompressBlock(rootName, block), remaining, recordsByTime);
+        while (totalBytes > PartitionTail.MAX_TAIL_BYTES) {
+          Map.Entry<Long, byte[]> last = recordsByTime.pollLastEntry();
+          totalBytes -= last.getValue().length;
+          remaining = filter.withTimes(filter.afterTime(), last.getKey() - 1);
         }
       }
     }
     var sorted = new WireBuffer(0);
     recordsByTime.values().forEach(record -> sorted.writeBytes(record, 0, record.length));
     return ChangeSource.ofRecords(Arrays.copyOf(sorted.getArray(), sorted.getLength()), filter);
+  }
+
+  /** Returns the bytes by which {@code recordsByTime} has grown. */
+  private static long addRecords(
+      byte[] records, ChangeFilter filter, Map<Long, byte[]> recordsByTime) {
+    long addedBytes = 0;
+    for (int offset = 0;
+        offset < records.length;
+        offset += PackedChanges.getLength(records, offset)) {
+      if (filter.matchesRecord(records, offset)) {
+        int length = PackedChanges.getLength(records, offset);
+        byte[] replaced =
+            recordsByTime.put(
+                PackedChanges.getTime(records, offset),
+                Arrays.copyOfRange(records, offset, offset + length));
+        addedBytes += length - (replaced == null ? 0 : replaced.length);
+      }
+    }
+    return addedBytes;
   }
 
   private static RecordBatch parseBatch(String rootName, ByteString batch)

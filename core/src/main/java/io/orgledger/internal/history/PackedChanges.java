@@ -117,9 +117,11 @@ public final class PackedChanges {
   }
 
   /** Like {@link #writeRecord}, for a record that has its own object. */
-  static void writeReference(Round round, long version, boolean isErasure, WireBuffer output) {
+  static void writeReference(
+      Round round, long version, boolean isErasure, int recordLength, WireBuffer output) {
     int start = beginRecord(round, version, output);
     output.writeVarintField(ChangeRecord.IS_REFERENCE_FIELD_NUMBER, 1);
+    output.writeVarintField(ChangeRecord.REFERENCED_LENGTH_FIELD_NUMBER, recordLength);
     endRecord(start, isErasure, output);
   }
 

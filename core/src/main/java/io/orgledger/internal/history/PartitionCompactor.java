@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.HistoryManifest;
 import java.util.ArrayList;
@@ -42,36 +43,53 @@ final class PartitionCompactor {
             return;
           }
           update.next.setEndTime(tail.endTime());
-          var builder = new FileBuilder(settings, Long.MAX_VALUE);
-          ChangeMerge.mergeSources(
-              update.task,
+          ingestRecords(
+              update,
               tail.openSources(ChangeFilter.ofTimes(afterTime, tail.endTime())),
-              builder,
-              unused -> addRun(update, builder, () -> callback.accept(true)));
+              new ArrayList<>(),
+              () -> callback.accept(true));
         });
   }
 
-  private static void addRun(ManifestUpdate update, FileBuilder builder, Runnable onAdded) {
-    update.uploadFiles(
+  /** The sections that span the start can exceed a step, so each step's files are uploaded. */
+  private void ingestRecords(
+      ManifestUpdate update,
+      List<ChangeSource> sources,
+      List<ChangeFile> files,
+      Runnable onIngested) {
+    var builder = new FileBuilder(settings, settings.stepBytes());
+    ChangeMerge.mergeSources(
+        update.task,
+        sources,
         builder,
-        files -> {
-          update.next.addAllPendingErasures(builder.getErasures());
-          if (!files.isEmpty()) {
-            update.next.addRuns(
-                ChangeRun.newBuilder()
-                    .setAfterTime(
-                        files.stream()
-                                .mapToLong(file -> file.getBounds().getMinTime())
-                                .min()
-                                .orElseThrow()
-                            - 1)
-                    .setEndTime(
-                        files.stream()
-                            .mapToLong(file -> file.getBounds().getMaxTime())
-                            .max()
-                            .orElseThrow())
-                    .addAllFiles(files));
-          }
+        result ->
+            update.uploadFiles(
+                builder,
+                uploaded -> {
+                  files.addAll(uploaded);
+                  update.next.addAllPendingErasures(builder.getErasures());
+                  if (result.isComplete()) {
+                    addRun(update, files, onIngested);
+                  } else {
+                    ingestRecords(update, sources, files, onIngested);
+                  }
+                }));
+  }
+
+  private static void addRun(ManifestUpdate update, List<ChangeFile> files, Runnable onAdded) {
+    if (files.isEmpty()) {
+      onAdded.run();
+      return;
+    }
+    long minTime =
+        files.stream().mapToLong(file -> file.getBounds().getMinTime()).min().orElseThrow();
+    long maxTime =
+        files.stream().mapToLong(file -> file.getBounds().getMaxTime()).max().orElseThrow();
+    update.replaceFiles(
+        ChangeRun.newBuilder().setAfterTime(minTime - 1).setEndTime(maxTime).build(),
+        files,
+        run -> {
+          update.next.addRuns(run);
           onAdded.run();
         });
   }

@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
 
 /** The update that removes the records before a partition's pending erasures (safety rule 52). */
 final class PartitionEraser {
+  /** The files that are rewritten at a time fill a step: inputs, open blocks, and outputs. */
+  private static final int HEAP_BYTES_PER_STEP_BYTE = 3;
+
   private final ManifestUpdate update;
   private final ArchiveTask task;
   private final HistorySettings settings;
@@ -50,7 +53,9 @@ final class PartitionEraser {
   static void applyErasures(
       ManifestUpdate update, HistorySettings settings, long maxTime, Runnable onApplied) {
     var eraser = new PartitionEraser(update, settings, maxTime);
-    eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied));
+    update.task.memory.step.reserveBytes(
+        (long) HEAP_BYTES_PER_STEP_BYTE * settings.stepBytes(),
+        () -> eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied)));
   }
 
   private void rewriteRuns(Runnable onRewritten) {

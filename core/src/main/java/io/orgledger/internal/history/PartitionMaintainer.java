@@ -46,6 +46,7 @@ final class PartitionMaintainer {
   private final StoreClient store;
   private final HistorySettings settings;
   private final PartitionCompactor compactor;
+  private final ArchiveMemory memory;
   private final Metrics metrics;
   private final Map<Step, StepFailure> failures = new EnumMap<>(Step.class);
   private StoredManifest stored;
@@ -80,7 +81,9 @@ final class PartitionMaintainer {
       Scheduler scheduler,
       StoreClient store,
       HistorySettings settings,
+      ArchiveMemory memory,
       Metrics metrics) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.store = store;
     this.settings = settings;
@@ -184,6 +187,9 @@ final class PartitionMaintainer {
     private final long retentionMillis;
     private final Consumer<Boolean> callback;
     private boolean hasChanged;
+
+    /** The memory of the running step. */
+    private ArchiveMemory stepMemory = memory.createChild();
 
     Pass(
         IntervalListing listing,
@@ -290,6 +296,7 @@ final class PartitionMaintainer {
     }
 
     private void finish() {
+      stepMemory.close();
       callback.accept(hasChanged);
     }
 
@@ -324,9 +331,13 @@ final class PartitionMaintainer {
     }
 
     private ArchiveTask createTask(Step step, Runnable onDamage) {
+      stepMemory.close();
+      stepMemory = memory.createChild();
       return ArchiveTask.createForMaintenance(
           scheduler,
           store,
+          stepMemory,
+          settings,
           failure -> {
             StepFailure last = failures.get(step);
             failures.put(

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * One attempt to read a page of a partition. A page lies in a window of time, which is one run or
- * some interval objects, and has that window's records in the order of key hash and time.
+ * some interval objects, and has that window's records in the order of key hash and time. Large
+ * records are references with their lengths.
  */
 final class PartitionRead {
   private static final int MAX_READ_AHEAD_BYTES = 2 << 20;
@@ -65,7 +66,8 @@ final class PartitionRead {
         new PartitionTail.Range(
             Math.max(afterTime, manifest.getEndTime()),
             maxEndTime,
-            isResumed ? Long.MAX_VALUE : PartitionTail.MAX_TAIL_BYTES);
+            PartitionTail.MAX_TAIL_BYTES,
+            isResumed);
     PartitionTail.load(
         task,
         listing,
@@ -118,11 +120,16 @@ final class PartitionRead {
           sources.addAll(
               tail.openSources(
                   filter.withTimes(Math.max(afterTime, manifest.getEndTime()), tail.endTime())));
-          ChangeMerge.mergeSources(
-              task,
-              sources,
-              collector,
-              result -> finishPage(afterTime, tail, collector.records, result));
+          task.memory.step.reserveBytes(
+              sources.isEmpty()
+                  ? 0
+                  : RecordCollector.HEAP_FACTOR * Math.min(maxBytes, Integer.MAX_VALUE),
+              () ->
+                  ChangeMerge.mergeSources(
+                      task,
+                      sources,
+                      collector,
+                      result -> finishPage(afterTime, tail, collector.records, result)));
         });
   }
 
@@ -133,9 +140,9 @@ final class PartitionRead {
             ? PartitionCursor.afterTime(tail.endTime())
             : new PartitionCursor(afterTime, tail.endTime(), result.keyHash(), result.time());
     boolean hasMore = next.time() < Math.min(maxTime, tail.closedTime());
-    RecordCollector.resolveReferences(
+    LargeRecords.measureReferences(
         task,
         records,
-        resolved -> callback.accept(new ArchiveResult.PartitionRecords(resolved, next, hasMore)));
+        measured -> callback.accept(new ArchiveResult.PartitionRecords(measured, next, hasMore)));
   }
 }

@@ -10,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -22,8 +24,11 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
   /** The stored size of the interval objects' sections that one step of a read loads. */
   static final int MAX_TAIL_BYTES = 4 << 20;
 
-  /** The least heap of an open section, so that the size limit also bounds their number. */
+  /** The least that a section counts, so that the size limit also bounds their number. */
   private static final int MIN_SECTION_BYTES = 4 << 10;
+
+  /** Smaller sections are always read with one request. */
+  private static final int MIN_RANGE_BYTES = 32 << 10;
 
   /**
    * The part of the tail to load.
@@ -32,8 +37,13 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
    * @param maxBytes the stored size at which the tail ends before {@code maxEndTime}. It omits the
    *     objects that start by {@code afterTime}: every log has one, so in a large fleet those alone
    *     would reach it, and the tail would advance by one object
+   * @param isFixed whether the tail must not end early, since a cursor has its end
    */
-  record Range(long afterTime, long maxEndTime, long maxBytes) {}
+  record Range(long afterTime, long maxEndTime, long maxBytes, boolean isFixed) {
+    Range(long afterTime, long maxEndTime, long maxBytes) {
+      this(afterTime, maxEndTime, maxBytes, /* isFixed= */ false);
+    }
+  }
 
   static void load(
       ArchiveTask task,
@@ -63,7 +73,9 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
             .filter(object -> IntervalListing.getSectionLength(object, partition) > 0)
             .sorted(Comparator.comparingLong(Interval::getAfterTime))
             .toList()) {
-      if (totalBytes >= range.maxBytes() && interval.getAfterTime() > range.afterTime()) {
+      if (!range.isFixed()
+          && totalBytes >= range.maxBytes()
+          && interval.getAfterTime() > range.afterTime()) {
         endTime = Math.min(endTime, interval.getAfterTime());
       }
       if (Math.max(interval.getAfterTime(), range.afterTime()) >= endTime) {
@@ -79,29 +91,64 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
     }
     long selectedTime = endTime;
     Set<Interval> placeholders = new HashSet<>();
-    task.<Interval, StoredBlocks>mapAll(
+    reserveSections(
+        task,
         selected,
-        task.computeConcurrency(pending.size()),
-        (interval, onRead) -> {
-          StoredBlocks section = spanning.findSection(interval);
-          if (section == null) {
-            readSection(task, interval, partition, placeholders, onRead);
-          } else {
-            onRead.accept(section);
-          }
-        },
-        sections -> {
-          long closedTime = listing.computeClosedTime(manifestTime, placeholders);
-          long tailEndTime = Math.min(selectedTime, closedTime);
-          spanning.updateSections(selected, sections, tailEndTime);
-          callback.accept(new PartitionTail(tailEndTime, closedTime, sections));
-        });
+        partition,
+        range.maxBytes(),
+        rangeBytes ->
+            task.<Interval, StoredBlocks>mapAll(
+                selected,
+                task.computeConcurrency(pending.size()),
+                (interval, onRead) -> {
+                  StoredBlocks section = spanning.findSection(interval);
+                  if (section == null) {
+                    readSection(task, interval, partition, rangeBytes, placeholders, onRead);
+                  } else {
+                    onRead.accept(section);
+                  }
+                },
+                sections -> {
+                  long closedTime = listing.computeClosedTime(manifestTime, placeholders);
+                  long tailEndTime = Math.min(selectedTime, closedTime);
+                  spanning.updateSections(selected, sections, tailEndTime);
+                  callback.accept(new PartitionTail(tailEndTime, closedTime, sections));
+                }));
   }
 
+  /**
+   * Reserves the first range of each section, their open records, and an output of those ranges'
+   * size. Passes on the size of a range, at which the ranges total up to twice {@code maxBytes}.
+   */
+  static void reserveSections(
+      ArchiveTask task,
+      List<Interval> intervals,
+      int partition,
+      long maxBytes,
+      IntConsumer callback) {
+    IntToLongFunction sumRanges =
+        limit ->
+            intervals.stream()
+                .mapToLong(interval -> Math.min(limit, interval.getSectionLengths(partition)))
+                .sum();
+    int rangeBytes = (int) maxBytes;
+    while (rangeBytes > Math.min(MIN_RANGE_BYTES, maxBytes / 2)
+        && sumRanges.applyAsLong(rangeBytes) > 2 * maxBytes) {
+      rangeBytes /= 2;
+    }
+    int selectedBytes = rangeBytes;
+    long storedBytes = sumRanges.applyAsLong(rangeBytes);
+    task.memory.step.reserveBytes(
+        storedBytes + Math.min(storedBytes, maxBytes) + task.getOpenBytes(intervals.size()),
+        () -> callback.accept(selectedBytes));
+  }
+
+  /** Reads up to {@code rangeBytes} of a section. */
   static void readSection(
       ArchiveTask task,
       Interval interval,
       int partition,
+      int rangeBytes,
       Set<Interval> placeholders,
       Consumer<StoredBlocks> callback) {
     boolean isMarker = interval.getKind() == Interval.Kind.KIND_END;
@@ -109,14 +156,19 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
         HistoryNames.getIntervalName(
             isMarker ? interval.toBuilder().setKind(Interval.Kind.KIND_SEALED).build() : interval);
     long offset = IntStream.range(0, partition).mapToLong(interval::getSectionLengths).sum();
-    int length = interval.getSectionLengths(partition);
+    int sectionLength = interval.getSectionLengths(partition);
+    int length = Math.min(sectionLength, rangeBytes);
+    GetRequest remainder =
+        length == sectionLength
+            ? null
+            : GetRequest.ofRange(name, offset + length, sectionLength - length);
     task.store.get(
         GetRequest.ofRange(name, offset, length),
         result -> {
           if (!(result instanceof Found found)) {
             task.fail(/* isStale= */ true, "object " + name + ": absent");
           } else if (found.body().size() == length) {
-            callback.accept(new StoredBlocks(name, found.body()));
+            callback.accept(new StoredBlocks(name, found.body(), remainder));
           } else if (isMarker) {
             task.fail(/* isStale= */ true, "object " + name + ": has no content");
           } else {

@@ -35,6 +35,12 @@ final class RangePrefetcher {
     unrequestedRanges.addAll(ranges);
   }
 
+  /** Returns the most that the unrequested ranges take at a time. */
+  long estimateHeapBytes() {
+    var lengths = unrequestedRanges.stream().mapToLong(GetRequest::length).summaryStatistics();
+    return Math.min(lengths.getSum(), MAX_WINDOW_BYTES + 2 * lengths.getMax());
+  }
+
   boolean hasRanges() {
     return !loads.isEmpty() || !unrequestedRanges.isEmpty();
   }

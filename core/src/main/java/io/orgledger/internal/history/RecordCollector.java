@@ -2,17 +2,14 @@ package io.orgledger.internal.history;
 
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Decodes the records of one page of a read. */
+/** Decodes the records of one page of a read. A reference without a length ends the page. */
 final class RecordCollector implements ChangeMerge.Sink {
-  /** What a reference counts toward the size of a page. */
-  private static final int LARGE_RECORD_BYTES = 1 << 20;
-
-  private static final int MAX_READ_CONCURRENCY = 4;
+  /** The decoded records of a page take about this multiple of their encoding. */
+  static final int HEAP_FACTOR = 4;
 
   final List<ChangeRecord> records = new ArrayList<>();
   private final Predicate<ChangeRecord> filter;
@@ -32,42 +29,15 @@ final class RecordCollector implements ChangeMerge.Sink {
     if (filter.test(record)) {
       records.add(record);
       long sizeBytes =
-          record.getIsReference() ? LARGE_RECORD_BYTES : PackedChanges.getLength(packed, offset);
-      remainingBytes = isLast.test(record) ? 0 : remainingBytes - sizeBytes;
+          record.getIsReference()
+              ? record.getReferencedLength()
+              : PackedChanges.getLength(packed, offset);
+      remainingBytes = isLast.test(record) || sizeBytes == 0 ? 0 : remainingBytes - sizeBytes;
     }
   }
 
   @Override
   public boolean isFull() {
     return remainingBytes <= 0;
-  }
-
-  /** Passes on {@code records} with the large records in place of their references. */
-  static void resolveReferences(
-      ArchiveTask task,
-      List<ChangeRecord> records,
-      ArchiveTask.Callback<List<ChangeRecord>> callback) {
-    if (records.stream().noneMatch(ChangeRecord::getIsReference)) {
-      task.invoke(callback, records);
-      return;
-    }
-    task.<ChangeRecord, ChangeRecord>mapAll(
-        records,
-        MAX_READ_CONCURRENCY,
-        (record, onResolved) -> {
-          if (!record.getIsReference()) {
-            onResolved.accept(record);
-            return;
-          }
-          String name = HistoryNames.getLargeRecordName(record);
-          task.readContent(
-              GetRequest.of(name),
-              body ->
-                  task.compute(
-                      () ->
-                          PackedChanges.decodeRecord(ChangeBlocks.decodeFirstBlock(name, body), 0),
-                      onResolved::accept));
-        },
-        callback);
   }
 }

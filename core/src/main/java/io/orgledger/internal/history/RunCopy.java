@@ -6,17 +6,14 @@ import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Adds the records of one window of time in another archive to a manifest, as one run. */
 final class RunCopy {
-  /** Bounds the open blocks of a merge. */
+  /** Bounds the stored blocks of a merge. */
   private static final int MAX_RUN_COUNT = 96;
-
-  private static final int LARGE_RECORD_CONCURRENCY = 4;
 
   private final ArchiveTask sourceTask;
   private final ManifestUpdate update;
@@ -30,11 +27,12 @@ final class RunCopy {
     this.settings = settings;
   }
 
-  /** Returns a task on {@code store} that fails and ends together with {@code target}. */
+  /** Returns a task on {@code store} that shares the memory, failure and end of {@code target}. */
   static ArchiveTask createSourceTask(ArchiveTask target, StoreClient store) {
     return new ArchiveTask(
         target.scheduler,
         store.createScopedClient(target.store::isActive),
+        target.memory,
         failure -> target.fail(failure.isStale(), failure.reason()));
   }
 
@@ -94,14 +92,7 @@ final class RunCopy {
         uploaded -> {
           files.addAll(uploaded);
           update.next.addAllPendingErasures(sink.builder.getErasures());
-          update.task.<String, Boolean>mapAll(
-              sink.largeRecordNames,
-              LARGE_RECORD_CONCURRENCY,
-              (name, onDone) ->
-                  sourceTask.readContent(
-                      GetRequest.of(name),
-                      body -> update.uploadNamedObject(name, body, () -> onDone.accept(true))),
-              unused -> onUploaded.run());
+          LargeRecords.copyObjects(sourceTask, sink.references, update, onUploaded);
         });
   }
 
@@ -122,14 +113,14 @@ final class RunCopy {
 
   private final class CopyingSink implements ChangeMerge.Sink {
     final FileBuilder builder = new FileBuilder(settings, settings.fileBytes());
-    final List<String> largeRecordNames = new ArrayList<>();
+    final List<ChangeRecord> references = new ArrayList<>();
 
     @Override
     public void addRecord(byte[] records, int offset) throws CorruptObjectException {
       builder.addRecord(records, offset);
       ChangeRecord record = PackedChanges.decodeRecord(records, offset);
       if (record.getIsReference()) {
-        largeRecordNames.add(HistoryNames.getLargeRecordName(record));
+        references.add(record);
       }
     }
 

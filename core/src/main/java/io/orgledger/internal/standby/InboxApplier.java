@@ -53,7 +53,14 @@ final class InboxApplier {
               if (window == null) {
                 onApplied.run();
               } else {
-                applyWindow(progress, partition, window, repeat);
+                applyWindow(
+                    progress,
+                    partition,
+                    window,
+                    () -> {
+                      window.close();
+                      repeat.run();
+                    });
               }
             },
             failure ->
@@ -108,6 +115,7 @@ final class InboxApplier {
         replication.createInboxClient(),
         progress.getRetentionMillis() == 0
             ? history
-            : history.withRetentionMillis(progress.getRetentionMillis()));
+            : history.withRetentionMillis(progress.getRetentionMillis()),
+        replication.applyingMemory);
   }
 }

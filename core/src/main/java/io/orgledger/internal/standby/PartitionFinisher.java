@@ -83,7 +83,8 @@ final class PartitionFinisher {
             partition,
             replication.scheduler,
             replication.createInboxClient(),
-            replication.settings.history())
+            replication.settings.history(),
+            replication.shippingMemory)
         .closeInbox(
             onClosed,
             failure ->

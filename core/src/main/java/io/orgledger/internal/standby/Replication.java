@@ -3,8 +3,10 @@ package io.orgledger.internal.standby;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
+import io.orgledger.internal.history.ArchiveMemory;
 import io.orgledger.internal.history.CopyFailure;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -32,6 +34,11 @@ final class Replication {
 
   final Scheduler scheduler;
   final ReplicationSettings settings;
+
+  // Shipping and applying have separate accounts, so that a stall of one cannot stop the other.
+  final ArchiveMemory shippingMemory;
+  final ArchiveMemory applyingMemory;
+
   private final ObjectStore standbyStore;
   private final @Nullable ObjectStore primaryStore;
   private final Lifetime lifetime = new Lifetime();
@@ -56,6 +63,13 @@ final class Replication {
     this.primaryStore = primaryStore;
     this.settings = settings;
     this.onFailure = onFailure;
+    var budget = new MemoryBudget(settings.heapBytes() / 2);
+    shippingMemory =
+        new ArchiveMemory(
+            budget.getAccount("shipping", MemoryBudget.Priority.LOAD), this.scheduler);
+    applyingMemory =
+        new ArchiveMemory(
+            budget.getAccount("applying", MemoryBudget.Priority.LOAD), this.scheduler);
     StoreClient standby = createStandbyClient();
     progress =
         new Register<>(

@@ -3,6 +3,7 @@ package io.orgledger.internal.standby;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.proto.Interval;
@@ -27,6 +28,9 @@ import java.util.stream.IntStream;
  * window that the object overlaps, which is 50 times as many requests between the regions.
  */
 final class SectionCache extends ForwardingObjectStore {
+  /** The running requests may have this part of the cache's size. Further ones bypass it. */
+  private static final int LOADING_DIVISOR = 4;
+
   private final Scheduler scheduler;
   private final List<Integer> partitions;
   private final long maxBytes;
@@ -36,6 +40,7 @@ final class SectionCache extends ForwardingObjectStore {
 
   private final Map<String, List<Consumer<GetResult>>> callbacksByName = new HashMap<>();
   private long cachedBytes;
+  private long loadingBytes;
 
   SectionCache(ObjectStore primary, Scheduler scheduler, List<Integer> partitions, long maxBytes) {
     super(primary);
@@ -60,21 +65,30 @@ final class SectionCache extends ForwardingObjectStore {
         result ->
             callback.accept(
                 result instanceof Found found && found.body().size() == length
-                    ? new Found(
-                        found.body().substring(start, start + request.length()), found.etag())
+                    ? new Found(copyRange(found.body(), start, request.length()), found.etag())
                     : toIncomplete(result));
     Found cached = sectionsByName.get(name);
     if (cached != null) {
       scheduler.execute(() -> onRead.accept(cached));
       return;
     }
+    if (!callbacksByName.containsKey(name) && loadingBytes + length > maxBytes / LOADING_DIVISOR) {
+      delegate.get(request, callback);
+      return;
+    }
     List<Consumer<GetResult>> callbacks =
         callbacksByName.computeIfAbsent(name, unused -> new ArrayList<>());
     callbacks.add(onRead);
     if (callbacks.size() == 1) {
+      loadingBytes += length;
       delegate.get(
           GetRequest.ofRange(name, offset, length), result -> finishRead(name, length, result));
     }
+  }
+
+  /** A substring would keep all of {@code sections} in memory after their eviction. */
+  private static ByteString copyRange(ByteString sections, int start, int length) {
+    return UnsafeByteOperations.unsafeWrap(sections.substring(start, start + length).toByteArray());
   }
 
   /** A placeholder has no bytes of any section. */
@@ -83,6 +97,7 @@ final class SectionCache extends ForwardingObjectStore {
   }
 
   private void finishRead(String name, int length, GetResult result) {
+    loadingBytes -= length;
     if (result instanceof Found found && found.body().size() == length) {
       sectionsByName.put(name, found);
       cachedBytes += length;

@@ -37,7 +37,8 @@ final class Shipper {
               partition,
               replication.scheduler,
               replication.createInboxClient(),
-              replication.settings.history()));
+              replication.settings.history(),
+              replication.shippingMemory));
     }
   }
 

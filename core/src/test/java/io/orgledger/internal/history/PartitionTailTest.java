@@ -65,6 +65,8 @@ class PartitionTailTest {
         ArchiveTask.createForMaintenance(
             scheduler,
             new StoreClient(store, scheduler, () -> true),
+            ArchiveMemory.createStandalone(scheduler),
+            HistorySettings.DEFAULT,
             failure -> {
               throw new AssertionError(failure.reason());
             });
