@@ -69,9 +69,11 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The API token reached an admin-only version of a command](fixed/http/admin-only-version.md)
 - [An answer had later content than its version](fixed/http/answer-newer-than-version.md)
 - [Admitted writes of a burst of new keys timed out](fixed/http/burst-of-new-keys-times-out.md)
+- [A gzip body got 200 without the events of its damaged second member](fixed/http/damaged-gzip-member-drops-events.md)
 - [A deeply nested member of a `paid` answer left the invoice collecting](fixed/http/deep-answer-member.md)
 - [One replica's denied LISTs kept all erasures pending](fixed/http/denied-listing-blocks-erasures.md)
 - [A deploy failed fleet listings](fixed/http/drain-fails-fleet-listings.md)
+- [Empty gzip members overflowed the stack, and leaked their reservation](fixed/http/empty-gzip-members-leak-memory.md)
 - [A failed `equals` quarantined all transactions of an organization](fixed/http/equals-blocks-protocol-thread.md)
 - [`equals` failed on a value from the Java client](fixed/http/equals-compares-text.md)
 - [An event with a repeated member was saved](fixed/http/event-with-repeated-member.md)
@@ -88,6 +90,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`equals` compared a long exponent as text](fixed/http/long-exponent-compared-as-text.md)
 - [`"equals": null` failed beside `"exists": false`](fixed/http/null-equals.md)
 - [Numbers with exponents exhausted the heap](fixed/http/number-expansion.md)
+- [A quoted CloudEvents header billed another organization](fixed/http/quoted-cloudevent-header.md)
 - [Some reads ignored `timeout_ms`](fixed/http/reads-ignore-timeout.md)
 - [Wrong tokens were not logged](fixed/http/refused-tokens-unlogged.md)
 - [A scraper needed the token that can write](fixed/http/scraper-can-write.md)
@@ -327,11 +330,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: state
 
-- [A store read never ended while a zonal bucket was down](fixed/state/store-read-restarts.md)
 - [Checkpoints made a scan pin the deleted leaves again](fixed/state/checkpoints-repin-deleted-leaves.md)
 - [A transaction with 1,000 conditions on values of 2 to 32 KiB got a saved 422](fixed/state/conditions-pin-leaves.md)
-- [Timed-out waits for memory stayed queued](fixed/state/expired-memory-waiters.md)
 - [One damaged object blocked the erasures of other keys](fixed/state/damage-blocks-erasures.md)
+- [Timed-out waits for memory stayed queued](fixed/state/expired-memory-waiters.md)
 - [An expired answer outlived an erasure of format 1](fixed/state/expired-results-kept.md)
 - [Keys whose checkpoints failed stopped the other keys](fixed/state/failing-checkpoints-stop-other-keys.md)
 - [Loads of failing pages held the memory of other keys' reads](fixed/state/failing-pages-hold-memory.md)
@@ -339,16 +341,18 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A full key refused every growing write after scattered deletes](fixed/state/full-key-refuses-writes-after-deletes.md)
 - [Merges of request ids had no reservation](fixed/state/id-merges-without-reservation.md)
 - [A duplicate's status or round was inexact](fixed/state/inexact-duplicate-answers.md)
+- [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
 - [One timeout ended a read without takeover](fixed/state/one-timeout-ends-scan-read.md)
 - [A request's own pages get its write refused (open)](fixed/state/own-pages-refuse-write.md)
+- [A past read ended early after a takeover had given records later times](fixed/state/past-read-ends-at-retimed-record.md)
 - [A transaction within all limits got a saved `limit_exceeded`](fixed/state/point-reads-pin-leaves.md)
 - [A read of a key's history answered twice](fixed/state/read-answers-twice.md)
 - [Continuous restarts starve the checkpoints of large organizations](fixed/state/restarts-starve-large-checkpoints.md)
 - [The upgrade scan skipped a key whose read timed out](fixed/state/scan-skips-timed-out-key.md)
+- [A replica with a short retention deleted the history of a live member with a long one](fixed/state/short-retention-deletes-history-of-member.md)
 - [Small changes were counted by their encoded size](fixed/state/small-changes-exhaust-heap.md)
-- [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
+- [A store read never ended while a zonal bucket was down](fixed/state/store-read-restarts.md)
 - [An id that a restore had undone counted as a collision](fixed/state/undone-id-counts-as-collision.md)
-- [A past read ended early after a takeover had given records later times](fixed/state/past-read-ends-at-retimed-record.md)
 
 ## Fixed: store
 

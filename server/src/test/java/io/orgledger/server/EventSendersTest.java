@@ -165,6 +165,70 @@ class EventSendersTest {
     assertThat(api.getJson("/v1/orgs/refused/usage").get("version").asInt()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"header", "padding", "truncation", "text"})
+  void refusesGzipWithDamagedSecondMember(String damage) throws IOException {
+    String org = "second-" + damage;
+    String event = formatEvent("2", org, "calls", 1, now);
+    byte[] second = compressText(event);
+    var body = new ByteArrayOutputStream();
+    body.write(compressText(formatEvent("1", org, "calls", 1, now) + "\n"));
+    switch (damage) {
+      case "header" -> second[1]++;
+      case "padding" -> body.write(0);
+      case "truncation" -> second = Arrays.copyOf(second, 16);
+      default -> second = event.getBytes(UTF_8);
+    }
+    body.write(second);
+
+    postGzip(body.toByteArray()).expectProblem(400, "invalid");
+    assertThat(api.getJson("/v1/orgs/" + org + "/usage").get("version").asInt()).isZero();
+  }
+
+  @Test
+  void readsGzipMembersBetweenManyEmptyOnes() throws IOException {
+    var body = new ByteArrayOutputStream();
+    byte[] emptyMember = compressText("");
+    body.write(compressText(formatEvent("1", "members", "calls", 1, now) + "\n"));
+    for (int count = 0; count < 100_000; count++) {
+      body.write(emptyMember);
+    }
+    body.write(compressText(formatEvent("2", "members", "calls", 2, now)));
+
+    assertThat(listStatuses(postGzip(body.toByteArray()))).containsExactly("saved", "saved");
+    assertThat(getTotal("members")).isEqualTo("3");
+  }
+
+  @Test
+  void unquotesCloudEventHeadersBeforePercentDecoding() {
+    assertThat(listStatuses(postWithHeaders("\"order 1\"", "\"Acme \\\"Caf%C3%A9\\\"\"")))
+        .containsExactly("saved");
+    assertThat(listStatuses(postWithHeaders("order%201", "Acme%20%22Caf%C3%A9%22")))
+        .containsExactly("duplicate");
+    assertThat(getTotal("Acme \"Café\"")).isEqualTo("1");
+  }
+
+  private Answer postWithHeaders(String id, String subject) {
+    return api.sendRequest(
+        "POST",
+        "/v1/events",
+        "{'quantity': 1}",
+        "Content-Type",
+        "application/json",
+        "ce-specversion",
+        "1.0",
+        "ce-source",
+        "urn:gateway",
+        "ce-type",
+        "calls",
+        "ce-time",
+        now.toString(),
+        "ce-id",
+        id,
+        "ce-subject",
+        subject);
+  }
+
   private String formatLines(String org, int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> formatEvent("e" + index, org, "calls", 1, now))

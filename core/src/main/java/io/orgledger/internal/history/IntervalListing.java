@@ -152,8 +152,16 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
     return closedTime;
   }
 
-  /** Returns the longest retention of a member, so that one wrong setting deletes nothing. */
+  /**
+   * Returns the longest retention of a member, so that one wrong setting deletes nothing. It is
+   * empty while a member's retention is unknown, because that log has not ended and has no object.
+   */
   OptionalLong findRetentionMillis() {
+    Set<Long> unknownLogIds = new HashSet<>(memberLogIds);
+    intervals.forEach(interval -> unknownLogIds.remove(interval.getLogId()));
+    if (!unknownLogIds.isEmpty()) {
+      return OptionalLong.empty();
+    }
     return intervals.stream()
         .filter(
             interval ->

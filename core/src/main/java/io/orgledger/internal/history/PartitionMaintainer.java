@@ -15,6 +15,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -198,10 +199,10 @@ final class PartitionMaintainer {
         Consumer<Boolean> callback) {
       this.listing = listing;
       this.maxErasureTime = maxErasureTime;
-      this.expiryMillis = expiryMillis;
       this.callback = callback;
-      retentionMillis =
-          Math.max(settings.retentionMillis(), listing.findRetentionMillis().orElse(0));
+      OptionalLong longestMillis = listing.findRetentionMillis();
+      this.expiryMillis = longestMillis.isPresent() ? expiryMillis : 0;
+      retentionMillis = Math.max(settings.retentionMillis(), longestMillis.orElse(0));
     }
 
     void readManifest() {

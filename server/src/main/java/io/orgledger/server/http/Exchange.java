@@ -52,6 +52,9 @@ public final class Exchange {
   private static final HttpHeadersFactory HEADERS_FACTORY =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
+  private static final Pattern QUOTED_STRING =
+      Pattern.compile("\"(?:[^\"\\\\]|\\\\.)*+\"", Pattern.DOTALL);
+  private static final Pattern QUOTED_PAIR = Pattern.compile("\\\\(.)", Pattern.DOTALL);
   private static final Pattern NO_ARGUMENTS =
       Pattern.compile("\\uFEFF?\\s*+(\\{\\s*+}|null)?\\s*+");
 
@@ -156,10 +159,19 @@ public final class Exchange {
     return request.headers().get(name);
   }
 
-  /** Returns the header {@code name}, whose value is percent-encoded UTF-8. */
+  /**
+   * Returns the header {@code name}, whose value is percent-encoded UTF-8, in a quoted string or
+   * without one.
+   */
   public @Nullable String getDecodedHeader(String name) {
     String value = getHeader(name);
-    return value == null ? null : PercentEncoding.decodePathSegment(name, value);
+    if (value == null) {
+      return null;
+    }
+    if (QUOTED_STRING.matcher(value).matches()) {
+      value = QUOTED_PAIR.matcher(value.substring(1, value.length() - 1)).replaceAll("$1");
+    }
+    return PercentEncoding.decodePathSegment(name, value);
   }
 
   /**
@@ -391,7 +403,7 @@ public final class Exchange {
       }
       Consumer<Exchange> routeHandler = Objects.requireNonNull(handler);
       runInSpan(() -> routeHandler.accept(this));
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       sendError(e);
     }
   }

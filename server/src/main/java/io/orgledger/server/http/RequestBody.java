@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,12 @@ final class RequestBody {
     var source = new ByteArrayInputStream(getBytes());
     clearContent();
     byte[] chunk = new byte[8192];
-    try (InputStream input = new GZIPInputStream(source, chunk.length)) {
+    // The JDK's stream recurses for each empty member, and ends silently at a damaged later one.
+    try (InputStream input =
+        GzipCompressorInputStream.builder()
+            .setInputStream(source)
+            .setDecompressConcatenated(true)
+            .get()) {
       for (int count; (count = input.readNBytes(chunk, 0, chunk.length)) > 0; ) {
         appendChunk(Unpooled.wrappedBuffer(chunk, 0, count));
       }

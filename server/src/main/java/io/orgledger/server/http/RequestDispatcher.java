@@ -81,7 +81,7 @@ public final class RequestDispatcher {
             try {
               exchange.getBody().decompressContent();
               exchange.continueOnEventLoop(() -> runHandler(exchange));
-            } catch (RuntimeException e) {
+            } catch (Throwable e) {
               exchange.sendError(e);
             }
           });

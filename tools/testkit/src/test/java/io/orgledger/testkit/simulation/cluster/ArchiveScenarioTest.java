@@ -291,6 +291,30 @@ class ArchiveScenarioTest {
   }
 
   @Test
+  void expiresNothingWhileAMemberHasNoIntervalObject() {
+    SimulatedReplica keeper = startCluster(SMALL_FILES);
+    scenario.saveWrites(keeper, 2);
+    waitForIngest();
+    scenario.cluster.setReplicaSettings(
+        settings -> settings.withHistory(SMALL_FILES.withRetentionMillis(0)));
+    List.of("b", "c", "d", "e").forEach(scenario::startReplica);
+    scenario.world.runFor(Duration.ofSeconds(20));
+
+    scenario.store.addRule(
+        request ->
+            request.isPut(ObjectNames.INTERVAL_PREFIX)
+                && request.clientAddress().equals(keeper.getAddress()),
+        StoreFault.FAIL,
+        Duration.ZERO);
+    scenario.world.runFor(Duration.ofMinutes(5));
+    scenario.store.heal();
+    scenario.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(getManifest().getRunsList()).isNotEmpty();
+    assertThat(readRecords(KeyRange.ofVersions(0, 2))).hasSize(2);
+  }
+
+  @Test
   void deletesExpiredRecordsAndReportsThem() {
     SimulatedReplica holder = startCluster(SMALL_FILES);
     scenario.saveWrites(holder, 3);
