@@ -523,9 +523,9 @@ public final class StoreClient {
     private static final int MAX_HEDGE_COUNT = 3;
 
     private final String name;
-    private final ByteString body;
     private final @Nullable String expectedEtag;
-    private final Consumer<SwapResult> callback;
+    private ByteString body;
+    private Consumer<SwapResult> callback;
     private Scheduler.@Nullable Cancellable hedgeTimer;
     private @Nullable Runnable onTooLarge;
     private BooleanSupplier mayHedge = () -> true;
@@ -616,9 +616,14 @@ public final class StoreClient {
           });
     }
 
+    /** Drops the body and all callbacks, since a caller may keep this swap for its attempts. */
     @Override
     public void abandon() {
       finished = true;
+      body = ByteString.EMPTY;
+      callback = result -> {};
+      mayHedge = () -> false;
+      onTooLarge = null;
       if (hedgeTimer != null) {
         hedgeTimer.cancel();
       }
@@ -649,8 +654,9 @@ public final class StoreClient {
             if (result instanceof Accepted accepted) {
               finish(new Swapped(accepted.etag()));
             } else if (onTooLarge != null && isTooLarge(result)) {
+              Runnable action = onTooLarge;
               abandon();
-              onTooLarge.run();
+              action.run();
             } else if (result instanceof Failed) {
               reportIfTooLarge(result, body);
               retryAttempt(result);
@@ -695,8 +701,9 @@ public final class StoreClient {
 
     private void finish(SwapResult result) {
       if (!finished) {
+        Consumer<SwapResult> receiver = callback;
         abandon();
-        callback.accept(result);
+        receiver.accept(result);
       }
     }
   }

@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves each segment in two of three zonal buckets (rule 29). */
 final class QuorumSink implements SegmentSink {
-  /** A bucket with this many puts without an outcome gets only the slots that need it. */
+  /**
+   * A bucket with this many puts without an outcome gets only the slots that need it. With as many
+   * abandoned attempts, it gets none until those have a response or time out.
+   */
   private static final int MAX_RUNNING_PUT_COUNT = 2 * StreamFormat.WINDOW;
+
+  /** More than an outage leaves. With this many, a bucket gets only the slots that need it. */
+  private static final int MAX_MISSING_TOMBSTONE_COUNT = 8 * StreamFormat.WINDOW;
 
   private final long logId;
   private final long streamNumber;
@@ -40,6 +46,11 @@ final class QuorumSink implements SegmentSink {
       this.bucket = bucket;
       segments = bucket.openStream(streamNumber);
       chain = bucket.getMarkers().getChain();
+    }
+
+    boolean hasBacklog() {
+      return segments.countRunningPuts() >= MAX_RUNNING_PUT_COUNT
+          || segments.countMissingTombstones() >= MAX_MISSING_TOMBSTONE_COUNT;
     }
 
     boolean isUsable() {
@@ -100,7 +111,7 @@ final class QuorumSink implements SegmentSink {
   public void appendSegment(SegmentPut segment, Consumer<AppendResult> callback) {
     Append append = new Append(segment, callback);
     runningAppends.add(append);
-    append.sendCopies(MAX_RUNNING_PUT_COUNT);
+    append.sendCopies(/* isNeeded= */ false);
   }
 
   @Override
@@ -146,21 +157,22 @@ final class QuorumSink implements SegmentSink {
       this.callback = callback;
     }
 
-    /** Omits the buckets that fail, and those with {@code maxRunningPutCount} running puts. */
-    void sendCopies(int maxRunningPutCount) {
+    /** Omits the buckets that fail, and unless {@code isNeeded}, those with a backlog. */
+    void sendCopies(boolean isNeeded) {
       if (finished) {
         return;
       }
       for (Target target : targets) {
         if (!sentTargets.contains(target)
             && target.isUsable()
-            && target.segments.countRunningPuts() < maxRunningPutCount) {
+            && (isNeeded || !target.hasBacklog())
+            && target.segments.countAbandonedAttempts() < MAX_RUNNING_PUT_COUNT) {
           sentTargets.add(target);
           target.segments.appendSegment(segment, result -> recordResult(target, result));
         }
       }
       if (sentTargets.size() < BUCKET_COUNT) {
-        scheduler.schedule(segment.hedgeDelayNanos(), () -> sendCopies(Integer.MAX_VALUE));
+        scheduler.schedule(segment.hedgeDelayNanos(), () -> sendCopies(/* isNeeded= */ true));
       }
     }
 

@@ -43,6 +43,9 @@ final class StoredSegments {
   /** No put has started from this slot on. */
   private long putEndSlot;
 
+  /** The tombstones of the running removal. */
+  private int fencingCount;
+
   private boolean removing;
   private boolean deletionDenied;
   private boolean collected;
@@ -90,6 +93,16 @@ final class StoredSegments {
     return runningSlots.size();
   }
 
+  /** Returns the number of slots that wait for a tombstone. */
+  int countMissingTombstones() {
+    return abandonedSlots.size() + fencingCount;
+  }
+
+  /** Returns the number of abandoned puts whose attempts still keep their segments in memory. */
+  long countAbandonedAttempts() {
+    return abandonedSlots.stream().filter(this::hasPendingAttempt).count();
+  }
+
   /** Returns whether a slot in {@code [firstSlot, endSlot)} has, or may get, a segment. */
   boolean hasSlotIn(long firstSlot, long endSlot) {
     Long slot = storedSlots.ceiling(firstSlot);
@@ -128,6 +141,7 @@ final class StoredSegments {
       (mayLand ? fencedSlots : deletedSlots).add(slot);
     }
     removing = true;
+    fencingCount = fencedSlots.size();
     slots.deleteSlotsUnlessDenied(
         deletedSlots.stream().map(this::getSlotName).toList(),
         fencedSlots.stream().map(this::getSlotName).toList(),
@@ -150,6 +164,7 @@ final class StoredSegments {
 
   private void finishRemoval(List<Long> removedSlots, boolean isDenied) {
     removing = false;
+    fencingCount = 0;
     deletionDenied = isDenied;
     removedSlots.forEach(storedSlots::remove);
   }

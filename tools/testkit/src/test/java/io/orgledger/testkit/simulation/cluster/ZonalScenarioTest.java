@@ -132,6 +132,26 @@ class ZonalScenarioTest {
   }
 
   @Test
+  void boundsSegmentsThatWaitForTombstonesInSlowBucket() {
+    // Frequent roots unpin the slots while their puts run, as large writes do.
+    startAttachedGroup(
+        new StreamSettings(
+            ZONE,
+            MILLISECONDS.toNanos(5),
+            MILLISECONDS.toNanos(150),
+            MILLISECONDS.toNanos(300),
+            0,
+            8000));
+    third.addRule(request -> true, StoreFault.NONE, Duration.ofMillis(1200));
+
+    for (int count = 0; count < 6; count++) {
+      writeFor(Duration.ofSeconds(10));
+      assertThat(listSlots(third).stream().filter(name -> !isTombstone(third, name)))
+          .hasSizeLessThan(16 * StreamFormat.WINDOW);
+    }
+  }
+
+  @Test
   void movesToRegionalStreamWhileTwoBucketsAreUnreachable() {
     startAttachedGroup(StreamSettings.forZone(ZONE));
     disconnectBucket(first);
@@ -674,6 +694,16 @@ class ZonalScenarioTest {
 
   private static List<String> listSlots(SimulatedStore bucket) {
     return bucket.getObjects().keySet().stream().filter(ObjectNames::isSlotName).toList();
+  }
+
+  private static boolean isTombstone(SimulatedStore bucket, String name) {
+    try {
+      return ObjectFormat.SLOT
+          .decode(name, bucket.getObjects().get(name).body(), Slot.parser())
+          .getTombstone();
+    } catch (CorruptObjectException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static boolean isSegmentPut(StoreRequest request) {
