@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -69,7 +70,7 @@ final class DueTable<T extends MessageLite> {
   @Nullable T find(EntryOverlay overlay, String id) {
     ByteString value =
         overlay.get(recordPrefix + StoredNames.checkQualifiedName(idDescription, id));
-    return value == null ? null : parseRecord(value);
+    return value == null ? null : parseRecord(value, /* isAliased= */ false);
   }
 
   /** Replaces the record {@code id}, or removes it if {@code record} is null. */
@@ -84,6 +85,7 @@ final class DueTable<T extends MessageLite> {
     overlay.set(recordPrefix + id, record == null ? null : record.toByteString());
   }
 
+  /** The records share their payloads with the state, so they must not outlast the run. */
   <V> List<V> list(
       EntryOverlay overlay, NameRange range, int limit, BiFunction<String, T, V> converter) {
     String from = recordPrefix + StoredNames.checkBound(range.from());
@@ -94,7 +96,7 @@ final class DueTable<T extends MessageLite> {
     List<V> values = new ArrayList<>();
     for (StateEntry entry : overlay.scan(from, to, Direction.ASCENDING, limit)) {
       String id = entry.name().substring(recordPrefix.length());
-      values.add(converter.apply(id, parseRecord(entry.value())));
+      values.add(converter.apply(id, parseRecord(entry.value(), /* isAliased= */ true)));
     }
     return values;
   }
@@ -128,9 +130,13 @@ final class DueTable<T extends MessageLite> {
         ErrorCodes.CORRUPT_STATE, "a stored " + idDescription + " " + problem);
   }
 
-  private T parseRecord(ByteString value) {
+  private T parseRecord(ByteString value, boolean isAliased) {
     try {
-      return parser.parseFrom(value);
+      CodedInputStream input = value.newCodedInput();
+      input.enableAliasing(isAliased);
+      T record = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return record;
     } catch (InvalidProtocolBufferException e) {
       throw createCorruption("has a malformed record: " + e.getMessage());
     }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.execution;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.format1.StoredEntries;
 import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.page.EntryNames;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one run on top of a key's state, which they leave untouched. */
@@ -44,6 +46,11 @@ class EntryOverlay implements StoredEntries {
       return mutation.value();
     }
     return getPrevious(name);
+  }
+
+  /** Rejects the run if a listing may not copy values of {@code lengths}. */
+  void checkCopies(IntStream lengths) {
+    ReadLimit.checkCopies(pins, lengths.mapToLong(MemoryBudget::getArrayBytes).sum());
   }
 
   /** Returns the value without the changes of this run, unless that has cleared the state. */

@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -14,6 +15,7 @@ import io.orgledger.internal.proto.PendingWorkPage.Item;
 import io.orgledger.internal.proto.PendingWorkRequest;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** Lists the application's timers and outbox entries for operators, without their content. */
 public final class PendingWork {
@@ -26,25 +28,53 @@ public final class PendingWork {
           createCodec(PendingWorkPage.parser()),
           PendingWork::readPage);
 
-  /** A listing loads each input or message, so its pages are short. */
   private static final int MAX_ITEM_COUNT = 100;
+
+  /** A stored timer has its input, so a page ends at this stored size. */
+  private static final int MAX_STORED_BYTES = 4 << 20;
+
+  /** The records that are loaded together, which fit the smallest read limit at any size. */
+  private static final int BATCH_SIZE = 2;
 
   private PendingWork() {}
 
   private static PendingWorkPage readPage(StateView view, PendingWorkRequest request) {
+    var reader = (StateReader) view;
+    PendingWorkPage.Builder page =
+        request.getOutbox()
+            ? listItems(
+                request,
+                reader::listOutboxItems,
+                (id, entry) -> toItem(DueRecords.decodeOutboxEntry(id, entry, ByteString.EMPTY)))
+            : listItems(
+                request,
+                reader::listTimerItems,
+                (id, timer) -> toItem(DueRecords.decodeTimer(id, timer, ByteString.EMPTY)));
+    return page.setPaused(view.isPaused()).setTimeMillis(view.getTime().toEpochMilli()).build();
+  }
+
+  private static <T extends MessageLite> PendingWorkPage.Builder listItems(
+      PendingWorkRequest request,
+      BiFunction<NameRange, Integer, List<ScheduledItems.Item<T>>> lister,
+      BiFunction<String, T, Item> converter) {
     NameRange range =
         request.hasAfterId() ? NameRange.ALL.after(request.getAfterId()) : NameRange.ALL;
     int limit = Math.max(1, Math.min(MAX_ITEM_COUNT, request.getLimit()));
-    List<Item> items =
-        request.getOutbox()
-            ? view.listOutboxEntries(range, limit).stream().map(PendingWork::toItem).toList()
-            : view.listTimers(range, limit).stream().map(PendingWork::toItem).toList();
-    return PendingWorkPage.newBuilder()
-        .addAllItems(items)
-        .setNextAfterId(items.size() < limit ? "" : items.get(items.size() - 1).getId())
-        .setPaused(view.isPaused())
-        .setTimeMillis(view.getTime().toEpochMilli())
-        .build();
+    PendingWorkPage.Builder page = PendingWorkPage.newBuilder();
+    long storedBytes = 0;
+    while (page.getItemsCount() < limit && storedBytes < MAX_STORED_BYTES) {
+      int count = Math.min(BATCH_SIZE, limit - page.getItemsCount());
+      List<ScheduledItems.Item<T>> batch = lister.apply(range, count);
+      for (ScheduledItems.Item<T> item : batch) {
+        page.addItems(converter.apply(item.id(), item.value())).setNextAfterId(item.id());
+        storedBytes += item.value().getSerializedSize();
+      }
+      if (batch.size() < count) {
+        return page.clearNextAfterId();
+      }
+      range = range.after(page.getNextAfterId());
+    }
+    return page;
   }
 
   private static Item toItem(Timer timer) {

@@ -134,9 +134,16 @@ public class StateReader implements StateView {
 
   @Override
   public List<Timer> listTimers(NameRange range, int limit) {
-    return TIMERS.listItems(entries, namespace, checkRange(range), checkLimit(limit)).stream()
-        .map(item -> decodeTimer(item.id(), item))
-        .toList();
+    List<Item<StoredTimer>> items = listTimerItems(range, limit);
+    overlay.checkCopies(
+        items.stream()
+            .mapToInt(item -> Payloads.readInput(overlay, item.storedId(), item.value()).size()));
+    return items.stream().map(item -> decodeTimer(item.id(), item)).toList();
+  }
+
+  /** Like {@link #listTimers}, but copies no input, and loads none that has its own entry. */
+  final List<Item<StoredTimer>> listTimerItems(NameRange range, int limit) {
+    return TIMERS.listItems(entries, namespace, checkRange(range), checkLimit(limit));
   }
 
   /**
@@ -176,9 +183,16 @@ public class StateReader implements StateView {
 
   @Override
   public List<OutboxEntry> listOutboxEntries(NameRange range, int limit) {
-    return OUTBOX.listItems(entries, namespace, checkRange(range), checkLimit(limit)).stream()
-        .map(item -> decodeOutboxEntry(item.id(), item))
-        .toList();
+    List<Item<StoredOutboxEntry>> items = listOutboxItems(range, limit);
+    overlay.checkCopies(items.stream().mapToInt(item -> Payloads.getMessageBytes(item.value())));
+    return items.stream().map(item -> decodeOutboxEntry(item.id(), item)).toList();
+  }
+
+  /**
+   * Like {@link #listOutboxEntries}, but copies no message, and loads none that has its own entry.
+   */
+  final List<Item<StoredOutboxEntry>> listOutboxItems(NameRange range, int limit) {
+    return OUTBOX.listItems(entries, namespace, checkRange(range), checkLimit(limit));
   }
 
   /** Lists the outbox entries of all namespaces, with their stored ids. */
@@ -259,9 +273,11 @@ public class StateReader implements StateView {
   }
 
   private List<Entry> scanEntries(NameRange range, Direction direction, int limit) {
+    List<EntryTable.Row> rows =
+        entries.scan(namespace, checkRange(range), direction, checkLimit(limit));
+    overlay.checkCopies(rows.stream().mapToInt(row -> row.value().size()));
     List<Entry> found = new ArrayList<>();
-    for (EntryTable.Row row :
-        entries.scan(namespace, checkRange(range), direction, checkLimit(limit))) {
+    for (EntryTable.Row row : rows) {
       found.add(row.toEntry());
     }
     return found;

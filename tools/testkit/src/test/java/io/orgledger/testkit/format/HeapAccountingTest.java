@@ -3,16 +3,21 @@ package io.orgledger.testkit.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.sun.management.ThreadMXBean;
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.NameRange;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.execution.PendingWork;
+import io.orgledger.internal.proto.PendingWorkPage;
+import io.orgledger.internal.proto.PendingWorkRequest;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
@@ -86,6 +91,21 @@ class HeapAccountingTest {
           "schedule_put",
           (transaction, byteCount) ->
               transaction.setTimerAfter("timer", Duration.ofSeconds(1), PUT_VALUE, byteCount));
+  private static final Command<byte[], Long> IGNORE_BYTES =
+      Command.of("ignore_bytes", 1, Codec.BYTES, Codec.LONG, (transaction, input) -> 0L);
+  private static final Command<Long, Long> SET_LARGE_TIMER =
+      createCommand(
+          "set_large_timer",
+          (transaction, byteCount) ->
+              transaction.setTimerAfter(
+                  "timer-" + transaction.add("count", 1),
+                  Duration.ofDays(1),
+                  IGNORE_BYTES,
+                  new byte[(int) byteCount]));
+  private static final Command<Long, Long> LIST_TIMERS =
+      createCommand(
+          "list_timers",
+          (transaction, limit) -> transaction.listTimers(NameRange.ALL, (int) limit));
   private static final Application APPLICATION =
       Application.newBuilder()
           .addCommand(PUT_BATCH)
@@ -94,6 +114,10 @@ class HeapAccountingTest {
           .addCommand(READ_AND_PUT)
           .addCommand(SET_TIMER)
           .addCommand(SCHEDULE_PUT)
+          .addCommand(IGNORE_BYTES)
+          .addCommand(SET_LARGE_TIMER)
+          .addCommand(LIST_TIMERS)
+          .addQuery(PendingWork.QUERY)
           .build();
 
   private final GoldenBucket bucket = new GoldenBucket(1);
@@ -612,6 +636,46 @@ class HeapAccountingTest {
     assertThat(trySave(replica, "org", SET_TIMER, bucket.world.getWallMillis())).isTrue();
     bucket.world.waitUntil(
         () -> replica.getMetric("timer_failures_total") > 0, GoldenBucket.TIMEOUT);
+  }
+
+  @Test
+  void listsPendingTimersWhoseInputsExceedTheReadLimit() throws InvalidProtocolBufferException {
+    SimulatedReplica replica = startReplica("a", 128 * MEGABYTE);
+    saveLargeTimers(replica, 30);
+    List<String> ids = new ArrayList<>();
+    var request = PendingWorkRequest.newBuilder().setLimit(100);
+
+    do {
+      Response response =
+          bucket.submitRequest(
+              replica, Messages.encodeQuery("org", PendingWork.QUERY, request.build()));
+      assertThat(response.getErrorMessage()).isEmpty();
+      PendingWorkPage page = PendingWorkPage.parseFrom(response.getResult());
+      assertThat(page.getItemsCount()).isLessThanOrEqualTo(4);
+      page.getItemsList().forEach(item -> ids.add(item.getId()));
+      request.setAfterId(page.getNextAfterId());
+    } while (!request.getAfterId().isEmpty());
+
+    assertThat(ids).hasSize(30).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void rejectsAListingThatCopiesMoreThanTheReadLimitFromPagesAndLoggedWrites() {
+    SimulatedReplica replica = startReplica("a", 128 * MEGABYTE);
+    saveLargeTimers(replica, 18);
+    assertThat(trySave(replica, "org", LIST_TIMERS, 18)).isTrue();
+    failPagePuts(ObjectNames.PAGE_PREFIX);
+    saveLargeTimers(replica, 4);
+
+    assertThat(bucket.submitRequest(replica, createWrite("org", LIST_TIMERS, 30)).getErrorCode())
+        .isEqualTo("limit_exceeded");
+  }
+
+  private void saveLargeTimers(SimulatedReplica replica, int timerCount) {
+    for (int index = 0; index < timerCount; index++) {
+      assertThat(trySave(replica, "org", SET_LARGE_TIMER, 1_500_000)).isTrue();
+      bucket.world.runFor(Duration.ofSeconds(1));
+    }
   }
 
   private static Command<Long, Long> createCommand(String name, ObjLongConsumer<Transaction> body) {
