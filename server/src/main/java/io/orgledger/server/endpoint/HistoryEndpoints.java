@@ -54,7 +54,7 @@ record HistoryEndpoints(Replica replica) {
     sendResult(
         exchange,
         EventListing.readPage(
-            replica.getHistoryReader(),
+            RequestHistoryReader.openReader(replica, exchange),
             exchange.getPathParameter("org"),
             parseFilter(exchange),
             PastReads.findParameter(exchange, "invoice"),
@@ -87,7 +87,7 @@ record HistoryEndpoints(Replica replica) {
     sendResult(
         exchange,
         UsageWindows.readWindows(
-            replica.getHistoryReader(),
+            RequestHistoryReader.openReader(replica, exchange),
             exchange.getPathParameter("org"),
             requireNonNullElse(PastReads.findPoint(exchange), PastPoint.LATEST),
             new UsageWindows.Request(parseFilter(exchange), size, zone)),
@@ -117,8 +117,7 @@ record HistoryEndpoints(Replica replica) {
     long[] byteCount = {0};
     sendResult(
         exchange,
-        replica
-            .getHistoryReader()
+        RequestHistoryReader.openReader(replica, exchange)
             .scanChanges(
                 exchange.getPathParameter("org"),
                 afterVersion == null
@@ -151,8 +150,7 @@ record HistoryEndpoints(Replica replica) {
     CompletableFuture<FeedPage> read;
     try {
       read =
-          replica
-              .getHistoryReader()
+          RequestHistoryReader.openReader(replica, exchange)
               .readFeed(
                   new FeedRequest(
                       PastReads.findParameter(exchange, "cursor"),

@@ -51,7 +51,9 @@ final class OwnerCalls {
         point == null
             ? replica.query(org, query, input, exchange.getTimeout())
             : PastReads.convertFailure(
-                exchange, PastStates.queryAt(replica.getHistoryReader(), org, point, query, input)),
+                exchange,
+                PastStates.queryAt(
+                    RequestHistoryReader.openReader(replica, exchange), org, point, query, input)),
         putMembers);
   }
 

@@ -1,5 +1,6 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.PastPoint;
 import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -7,6 +8,7 @@ import io.orgledger.ledger.value.Timestamps;
 import io.orgledger.server.http.Exchange;
 import io.orgledger.server.http.Problem;
 import java.time.Instant;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,10 @@ final class PastReads {
             failure -> {
               Throwable cause =
                   failure instanceof CompletionException ? failure.getCause() : failure;
+              if (cause instanceof CancellationException) {
+                return CompletableFuture.failedFuture(
+                    new Problem(503, ErrorCodes.UNAVAILABLE, "the connection has closed"));
+              }
               return CompletableFuture.failedFuture(
                   cause instanceof RejectedException rejection
                       ? new Problem(

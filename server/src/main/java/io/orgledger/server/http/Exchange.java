@@ -77,6 +77,8 @@ public final class Exchange {
   private boolean streaming;
   private boolean finished;
 
+  private @Nullable Runnable finishAction;
+
   /** {@code headBytes} is the memory of {@code request}. */
   Exchange(
       HttpRequest request,
@@ -140,6 +142,26 @@ public final class Exchange {
                 timeout.toMillis(),
                 TimeUnit.MILLISECONDS);
     return limited.whenComplete((value, failure) -> timer.cancel(false));
+  }
+
+  /**
+   * Runs the idempotent {@code action} once the request is answered, or its connection has closed.
+   * A request has at most one.
+   */
+  public void runOnFinish(Runnable action) {
+    runOnEventLoop(
+        () -> {
+          if (finished) {
+            action.run();
+            return;
+          }
+          Runnable removeListener = writer.addCloseListener(action);
+          finishAction =
+              () -> {
+                removeListener.run();
+                action.run();
+              };
+        });
   }
 
   /** Returns whether the client would rather have the media type {@code type} than JSON. */
@@ -412,6 +434,9 @@ public final class Exchange {
   void finishExchange() {
     endSpan("no complete answer");
     finished = true;
+    if (finishAction != null) {
+      finishAction.run();
+    }
     body.releaseMemory();
     if (handlerMemory != null) {
       handlerMemory.release();

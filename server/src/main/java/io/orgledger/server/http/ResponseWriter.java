@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -60,6 +61,15 @@ final class ResponseWriter {
     this.context = context;
     this.reservation = reservation;
     this.listener = listener;
+  }
+
+  /** Runs {@code action} when the connection closes. Returns the task that removes it. */
+  Runnable addCloseListener(Runnable action) {
+    ChannelFutureListener listener = future -> action.run();
+    ChannelFuture closeFuture = context.channel().closeFuture().addListener(listener);
+    return () -> {
+      Object unused = closeFuture.removeListener(listener);
+    };
   }
 
   EventExecutor getEventLoop() {
