@@ -51,6 +51,10 @@ public final class EngineAssembler {
     return scheduler;
   }
 
+  MemoryBudget getMemory() {
+    return memory;
+  }
+
   LogEngine createEngine(boolean isPrimary, Membership membership, LogEngine.Listener listener) {
     return new LogEngine(
         scheduler,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.CpuCache;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.health.FailedCommit;
 import io.orgledger.internal.membership.Membership;
 import io.orgledger.internal.placement.Member;
@@ -13,6 +14,7 @@ import io.orgledger.internal.proto.OwnershipMessage;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.StreamBatch;
+import io.orgledger.internal.routing.ErrorResponses;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -39,11 +41,15 @@ final class SecondaryEngine implements EngineHandle {
   /** Bounds the memory for request counts while the node does not poll. */
   private static final int MAX_COUNTED_REQUEST_COUNT = 1 << 16;
 
+  /** The heap of a request or response in a mailbox, besides its input or result. */
+  private static final int ITEM_BYTES = 512;
+
   private final int index;
   private final Membership membership;
   private final LogEngine.Listener listener;
   private final Mailbox toEngine;
   private final Mailbox toNode;
+  private final MemoryBudget.Account mailboxMemory;
   private final EngineSide engineSide = new EngineSide();
   private final LogEngine engine;
 
@@ -77,6 +83,7 @@ final class SecondaryEngine implements EngineHandle {
     this.listener = listener;
     toEngine = node.openMailbox(assembler, this::prependViewUpdate);
     toNode = assembler.openMailbox(node, UnaryOperator.identity());
+    mailboxMemory = assembler.getMemory().getAccount("mailboxes", MemoryBudget.Priority.REQUEST);
     engine = assembler.createEngine(/* isPrimary= */ false, engineSide, engineSide);
   }
 
@@ -121,12 +128,29 @@ final class SecondaryEngine implements EngineHandle {
 
   @Override
   public void submit(Request request, long timeoutNanos, Consumer<Response> callback) {
+    MemoryBudget.Reservation reservation =
+        mailboxMemory.tryReserve(
+            ITEM_BYTES + MemoryBudget.getArrayBytes(request.getInput().size()));
+    if (reservation == null) {
+      callback.accept(ErrorResponses.OVERLOADED);
+      return;
+    }
     toEngine.postInBatch(
-        () ->
-            engine.submit(
-                request,
-                timeoutNanos,
-                response -> toNode.postInBatch(() -> callback.accept(response))));
+        () -> {
+          reservation.release();
+          engine.submit(request, timeoutNanos, response -> postResponse(response, callback));
+        });
+  }
+
+  /** Called on the engine's thread. */
+  private void postResponse(Response response, Consumer<Response> callback) {
+    MemoryBudget.Reservation reservation = mailboxMemory.createReservation();
+    reservation.resize(ITEM_BYTES + MemoryBudget.getArrayBytes(response.getResult().size()));
+    toNode.postInBatch(
+        () -> {
+          reservation.release();
+          callback.accept(response);
+        });
   }
 
   @Override

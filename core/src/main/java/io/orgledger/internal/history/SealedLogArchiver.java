@@ -33,6 +33,9 @@ import java.util.function.Predicate;
  * precedes every trim and retirement (safety rule 50). Several may work on one log.
  */
 public final class SealedLogArchiver {
+  /** The records, and at most as much for their object. */
+  private static final int COPY_COUNT = 2;
+
   private final Scheduler scheduler;
   private final StoreClient store;
   private final HistorySettings settings;
@@ -45,7 +48,12 @@ public final class SealedLogArchiver {
   /** The completed logs that have not been retired. */
   private final Set<Long> archivedLogIds = new HashSet<>();
 
-  /** {@code scheduler} must end with {@code store}. */
+  private int waitingCount;
+
+  /**
+   * {@code scheduler} must end with {@code store}. Each log waits for its memory in {@code memory},
+   * which must grant any reservation while it is empty.
+   */
   public SealedLogArchiver(
       Scheduler scheduler,
       StoreClient store,
@@ -74,8 +82,13 @@ public final class SealedLogArchiver {
     List<Runnable> callbacks = callbacksByLogId.computeIfAbsent(logId, unused -> new ArrayList<>());
     callbacks.add(onArchived);
     if (callbacks.size() == 1) {
-      new Archival(root, etag, isSaved).readBatches(0);
+      new Archival(root, etag, isSaved).start();
     }
+  }
+
+  /** Returns whether a log waits for memory, so that a further one would only retain its root. */
+  public boolean hasBacklog() {
+    return waitingCount > 0;
   }
 
   public void onLogRetired(long logId) {
@@ -88,7 +101,8 @@ public final class SealedLogArchiver {
     private final String etag;
     private final Predicate<ChangeRecord> isSaved;
     private final List<WireBuffer> inputs = new ArrayList<>();
-    private final MemoryBudget.Reservation reservation = memory.createReservation();
+    private MemoryBudget.Reservation reservation = memory.createReservation();
+    private long recordBytes;
     private long endTime;
 
     Archival(Root root, String etag, Predicate<ChangeRecord> isSaved) {
@@ -99,7 +113,30 @@ public final class SealedLogArchiver {
       endTime = root.getArchivedTime();
     }
 
-    void readBatches(int firstIndex) {
+    void start() {
+      visitBlocks(
+          0,
+          block -> recordBytes += block.getLength() + block.getUncompressed().size(),
+          this::reserveMemory);
+    }
+
+    private void reserveMemory() {
+      waitingCount++;
+      memory.reserveAsync(
+          COPY_COUNT * recordBytes,
+          scheduler::execute,
+          granted -> {
+            waitingCount--;
+            reservation = granted;
+            visitBlocks(
+                0,
+                block -> addSavedRecords(ChangeBlocks.decompressBlock(rootName, block)),
+                this::buildObject);
+          });
+    }
+
+    private void visitBlocks(
+        int firstIndex, ArchiveTask.Callback<ChangeBlock> visitor, Runnable onVisited) {
       int index = firstIndex;
       try {
         for (long sliceBytes = 0;
@@ -108,7 +145,7 @@ public final class SealedLogArchiver {
           ByteString batch = BatchCompression.decompressBatch(rootName, root.getBatches(index));
           sliceBytes += batch.size();
           for (ChangeBlock block : RecordBatch.parseFrom(batch).getChangesList()) {
-            addSavedRecords(ChangeBlocks.decompressBlock(rootName, block));
+            visitor.accept(block);
             sliceBytes += block.getLength();
           }
         }
@@ -119,9 +156,13 @@ public final class SealedLogArchiver {
       }
       if (index < root.getBatchesCount()) {
         int nextIndex = index;
-        scheduler.execute(() -> readBatches(nextIndex));
-        return;
+        scheduler.execute(() -> visitBlocks(nextIndex, visitor, onVisited));
+      } else {
+        onVisited.run();
       }
+    }
+
+    private void buildObject() {
       Interval header =
           Interval.newBuilder()
               .setLogId(root.getLogId())
@@ -144,11 +185,11 @@ public final class SealedLogArchiver {
         }
       }
       inputs.add(saved);
-      // The holder's limit bounds the size, and the retirement must not wait for memory.
-      reservation.resize(reservation.getByteCount() + 2L * records.length);
     }
 
     private void putObject(Interval interval, ByteString body) {
+      inputs.clear();
+      reservation.resize(body.size());
       if (body.isEmpty()) {
         putEndMarker(interval);
         return;

@@ -29,6 +29,7 @@ public final class LogReader {
   private final String rootName;
   private final StoreClient store;
   private final StreamReader stream;
+  private final IndexMemory indexMemory;
   private Map<Long, RunDirectory> runIndexes = new HashMap<>();
   private List<Consumer<Result>> nextReaders = new ArrayList<>();
 
@@ -40,6 +41,15 @@ public final class LogReader {
 
   /** False if the running refresh has only {@link #prefixReaders}. */
   private boolean readsSlots;
+
+  /** Decides when the indexes of a log are read. */
+  interface IndexMemory {
+    /** For a process that reads few logs at a time. */
+    IndexMemory UNLIMITED = (storedBytes, onReserved) -> onReserved.accept(() -> {});
+
+    /** {@code onReserved} gets the task that must run once the read has ended. */
+    void reserveIndexes(long storedBytes, Consumer<Runnable> onReserved);
+  }
 
   /** The outcome of a read. */
   public sealed interface Result {}
@@ -72,6 +82,11 @@ public final class LogReader {
   }
 
   LogReader(long logId, StoreClient store, boolean requiresListing) {
+    this(logId, store, requiresListing, IndexMemory.UNLIMITED);
+  }
+
+  LogReader(long logId, StoreClient store, boolean requiresListing, IndexMemory indexMemory) {
+    this.indexMemory = indexMemory;
     this.logId = logId;
     this.store = store;
     stream = new StreamReader(logId, store, requiresListing);
@@ -243,12 +258,14 @@ public final class LogReader {
   private void readIndexes(Root root, String etag, Consumer<Result> callback) {
     Map<Long, RunDirectory> indexes = new HashMap<>();
     RangeReads reads = new RangeReads(logId, store);
+    long storedBytes = 0;
     for (RunReference run : root.getRunsList()) {
       long runId = run.getRunId();
       RunDirectory cached = runIndexes.get(runId);
       if (cached != null) {
         indexes.put(runId, cached);
       } else {
+        storedBytes += run.getIndexLength();
         reads.addRange(
             runId,
             0,
@@ -258,14 +275,25 @@ public final class LogReader {
       }
     }
     runIndexes = indexes;
-    reads.start(
-        () -> {
-          List<RunDirectory> runs =
-              root.getRunsList().stream().map(run -> indexes.get(run.getRunId())).toList();
-          callback.accept(replaceImage(root, etag, runs));
-        },
-        runName -> readRoot(new MissingRun(runName, etag), callback),
-        reason -> callback.accept(new Unreadable(reason)));
+    indexMemory.reserveIndexes(
+        storedBytes,
+        release ->
+            reads.start(
+                () -> {
+                  List<RunDirectory> runs =
+                      root.getRunsList().stream().map(run -> indexes.get(run.getRunId())).toList();
+                  Result result = replaceImage(root, etag, runs);
+                  release.run();
+                  callback.accept(result);
+                },
+                runName -> {
+                  release.run();
+                  readRoot(new MissingRun(runName, etag), callback);
+                },
+                reason -> {
+                  release.run();
+                  callback.accept(new Unreadable(reason));
+                }));
   }
 
   private Result replaceImage(Root root, String etag, List<RunDirectory> runs) {

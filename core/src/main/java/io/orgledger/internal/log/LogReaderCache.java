@@ -1,5 +1,7 @@
 package io.orgledger.internal.log;
 
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.StoreClient;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The readers of the most recently used logs, so that many keys share one read of the indexes. */
 public final class LogReaderCache {
+  /** Smaller indexes are read without a reservation, so that a takeover does not wait for one. */
+  private static final int MAX_UNRESERVED_BYTES = 256 << 10;
+
+  /** The stored indexes, and their parsed keys and entries. */
+  private static final int COPY_COUNT = 3;
+
   private final StoreClient store;
   private final boolean requiresListing;
   private final long maxBytes;
@@ -17,6 +25,8 @@ public final class LogReaderCache {
 
   /** The readers that recoveries retain. An eviction would only cause a second copy. */
   private final Map<Long, LogReader> pinnedReaders = new LinkedHashMap<>();
+
+  private LogReader.IndexMemory indexMemory = LogReader.IndexMemory.UNLIMITED;
 
   public LogReaderCache(StoreClient store, long maxBytes) {
     this(store, maxBytes, /* requiresListing= */ true);
@@ -29,6 +39,42 @@ public final class LogReaderCache {
     this.maxBytes = maxBytes;
   }
 
+  /**
+   * Makes later readers wait for a reservation in {@code account} before they read large indexes.
+   * The account and {@code scheduler} must end with the store client.
+   */
+  public void limitIndexReads(MemoryBudget.Account account, Scheduler scheduler) {
+    indexMemory =
+        (storedBytes, onReserved) -> {
+          if (storedBytes <= MAX_UNRESERVED_BYTES) {
+            onReserved.accept(() -> {});
+            return;
+          }
+          account.reserveAsync(
+              COPY_COUNT * storedBytes,
+              scheduler::execute,
+              reservation ->
+                  onReserved.accept(
+                      () -> {
+                        evictImages();
+                        reservation.release();
+                      }));
+        };
+  }
+
+  /** Evicts the least recently used images beyond the limit, but no reader that is loading. */
+  private void evictImages() {
+    long totalBytes = getUnpinnedBytes();
+    for (Iterator<LogReader> oldest = readers.values().iterator();
+        totalBytes > maxBytes && oldest.hasNext(); ) {
+      LogReader reader = oldest.next();
+      if (reader.hasImage()) {
+        totalBytes -= reader.getMemoryBytes();
+        oldest.remove();
+      }
+    }
+  }
+
   public LogReader getReader(long logId) {
     LogReader reader = findReader(logId);
     if (reader == null) {
@@ -37,7 +83,7 @@ public final class LogReaderCache {
         totalBytes -= oldest.next().getMemoryBytes();
         oldest.remove();
       }
-      reader = new LogReader(logId, store, requiresListing);
+      reader = new LogReader(logId, store, requiresListing, indexMemory);
       readers.put(logId, reader);
     }
     return reader;

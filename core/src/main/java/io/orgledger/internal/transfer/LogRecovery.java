@@ -356,7 +356,7 @@ final class LogRecovery {
         && !admission.test(
             sealed.getMemoryBytes() + (long) ENTRY_HEAP_BYTES * encodedKeys.size())) {
       // The history cannot close any later time before this, and the heap may stay full for long.
-      retirer.archiveChanges(sealed, () -> {});
+      retirer.archiveWaitingLog(sealed);
       return;
     }
     isAdmitted = true;

@@ -9,6 +9,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.history.SealedLogArchiver;
 import io.orgledger.internal.key.CorruptionReporter;
 import io.orgledger.internal.log.LogImage;
+import io.orgledger.internal.log.LogReader;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
@@ -18,7 +19,9 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SegmentCollector;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -30,6 +33,8 @@ final class LogRetirer {
   /** The holders of an ended stream detach within about this time. */
   private static final long PINNED_RETRY_NANOS = SECONDS.toNanos(1);
 
+  private static final long DEFERRED_POLL_NANOS = SECONDS.toNanos(1);
+
   private final Scheduler scheduler;
   private final StoreClient store;
   private final Membership membership;
@@ -37,6 +42,7 @@ final class LogRetirer {
   private final CorruptionReporter corruption;
   private final RetiredLogSweeper sweeper;
   private final Metrics.Counter retiredCount;
+  private final Set<Long> deferredLogIds = new LinkedHashSet<>();
 
   LogRetirer(
       Scheduler scheduler,
@@ -62,6 +68,38 @@ final class LogRetirer {
       archiver.archiveLog(ended.getRoot(), ended.getEtag(), ended::hasSavedWrite, onArchived);
     } else {
       onArchived.run();
+    }
+  }
+
+  /**
+   * Like {@link #archiveChanges}, for a log whose image no recovery counts. While other logs wait
+   * for memory, it drops the image, and reads the log again later.
+   */
+  void archiveWaitingLog(LogImage sealed) {
+    long logId = sealed.getRoot().getLogId();
+    if (!archiver.hasBacklog()) {
+      archiveChanges(sealed, () -> {});
+    } else if (deferredLogIds.add(logId) && deferredLogIds.size() == 1) {
+      scheduler.schedule(DEFERRED_POLL_NANOS, this::archiveDeferredLog);
+    }
+  }
+
+  /** Reads one log in each poll. The recovery of an unreadable one reports it. */
+  private void archiveDeferredLog() {
+    if (!archiver.hasBacklog()) {
+      long logId = deferredLogIds.iterator().next();
+      deferredLogIds.remove(logId);
+      new LogReader(logId, store)
+          .readRecords(
+              List.of(),
+              result -> {
+                if (result instanceof LogReader.Records records) {
+                  archiveWaitingLog(records.image());
+                }
+              });
+    }
+    if (!deferredLogIds.isEmpty()) {
+      scheduler.schedule(DEFERRED_POLL_NANOS, this::archiveDeferredLog);
     }
   }
 

@@ -88,6 +88,8 @@ public final class TransferCoordinator implements LocalKeys {
     var backgroundStore = stores.createClient(Priority.BACKGROUND, lifetime);
     var heads = new HeadStore(store, scheduler.getRandom());
     logReaders = new LogReaderCache(store, settings.maxLogBytes(), /* requiresListing= */ false);
+    logReaders.limitIndexReads(
+        budget.getAccount("log_indexes", MemoryBudget.Priority.LOAD, lifetime), scheduler);
     var corruption = new CorruptionReporter(metrics);
     transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, outbox);
@@ -96,7 +98,7 @@ public final class TransferCoordinator implements LocalKeys {
             scheduler,
             backgroundStore,
             log.getChanges().getSettings(),
-            budget.getAccount("history", MemoryBudget.Priority.BACKGROUND, lifetime),
+            budget.getAccount("sealed_change_records", MemoryBudget.Priority.LOAD, lifetime),
             corruption::reportCorruption);
     var retirer =
         new LogRetirer(

@@ -5,14 +5,20 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -218,6 +224,33 @@ class SeveralEnginesScenarioTest {
 
     saveToAllKeys(a);
     assertThat(logIds).allMatch(this::isOpen);
+  }
+
+  @Test
+  void refusesRequestsThatExceedTheMemoryOfStalledSecondaryEngine() {
+    SimulatedReplica a = startReplica("a", 2);
+    String key =
+        KEYS.stream()
+            .filter(name -> a.getEngine().selectEngine(name) == 1)
+            .findFirst()
+            .orElseThrow();
+    Request request =
+        Request.newBuilder().setKey(key).setInput(ByteString.copyFrom(new byte[1 << 20])).build();
+    MemoryBudget memory = a.getMemoryBudgets().get(1);
+    List<Response> responses = new ArrayList<>();
+    a.getSecondaryThreads().get(0).stall();
+
+    for (int count = 0; count < 1000; count++) {
+      a.getProcess()
+          .execute(() -> a.getEngine().submit(request, TIMEOUT.toNanos(), responses::add));
+    }
+    scenario.world.runFor(Duration.ofMillis(500));
+
+    assertThat(responses)
+        .allMatch(response -> response.getErrorCode().equals(ErrorCodes.OVERLOADED));
+    assertThat((1000L - responses.size()) << 20)
+        .isPositive()
+        .isLessThan(memory.getWorkLimitBytes());
   }
 
   @Test
