@@ -77,3 +77,17 @@ would still need the classifier. `orgledger migrate` does only what reading in p
 [an operator's declaration](../../bugs/fixed/operations/format1-entries-hidden.md), and reports. It writes through the holders, since a replica of its own would own keys whose commands it lacks.
 
 The classifier is the package `format1`. The search for erasures of format 1 stays in `requestid` and `key`, which lie below and above that package.
+
+## Level 4
+
+The code had one step in mind, from 2 to 3. A second one showed five places that took "3" for "the latest".
+
+| Place | What would have happened | Now |
+| --- | --- | --- |
+| Ownership messages | 0.3.0 would accept an offer with data of level 4 | They have a sequence field that it does not know |
+| A pending rise | A rise to 3 that 0.3.0 had begun would end at 4, and fence 0.3.0 | The fence and the mark follow the stored level |
+| The standby's registers | They put `cluster` in a frame of version 3, which lets 0.3.0 open it again | The frame has the record's level |
+| A new standby | It had level 4, which a primary's replicas of 0.3.0 cannot read | It follows its primary's level |
+| Secondary engines | Each had its own copy of the level, and only the primary one learns it from messages. They had existed only at the latest level | One copy for the process |
+
+The simulator's audit of rule 38 then failed at seed 36. That was the audit's fault: it did not observe zonal buckets, which level 2 lacks, and so attributed a zonal write to the next root of any log.

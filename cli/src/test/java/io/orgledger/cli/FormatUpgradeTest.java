@@ -19,6 +19,7 @@ import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import java.io.IOException;
@@ -47,6 +48,19 @@ class FormatUpgradeTest {
     deployment = new TestDeployment(directory);
     admin = deployment.emulator.createAdminClient();
     GoldenFleetTest.putObjects(deployment, golden);
+  }
+
+  @Test
+  void sharesTheFeatureLevelAmongTheStoresOfAllEngines() {
+    try (EventLoop loop = new EventLoop(Throwable::printStackTrace)) {
+      Bucket bucket = Bucket.openReadOnly(loop, deployment.getLocation(), new Metrics());
+      var secondaryStore = bucket.openStore(loop, new Metrics());
+      assertThat(secondaryStore.getFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_2);
+
+      bucket.getStore().reportFeatureLevel(FeatureLevel.LEVEL_4);
+
+      assertThat(secondaryStore.getFeatureLevel()).isEqualTo(FeatureLevel.LEVEL_4);
+    }
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +42,10 @@ public final class Bucket {
   private final ShardOpener opener;
 
   private final ObjectStore store;
+
+  /** Shared by all engines, since only the primary one gets the level of a message (rule 38). */
+  private final AtomicReference<FeatureLevel> knownLevel;
+
   private final boolean isNew;
   private StoredRecord stored;
 
@@ -96,17 +101,17 @@ public final class Bucket {
     }
     isNew = existing == null;
     stored = existing == null ? layout.createLayout() : existing;
-    store = combineShards(stores, loop, metrics, FeatureLevelStore.getLevel(stored.record()));
+    knownLevel = new AtomicReference<>(FeatureLevelStore.getLevel(stored.record()));
+    store = combineShards(stores, loop, metrics);
   }
 
-  private ObjectStore combineShards(
-      List<HttpObjectStore> stores, EventLoop loop, Metrics metrics, FeatureLevel level) {
+  private ObjectStore combineShards(List<HttpObjectStore> stores, EventLoop loop, Metrics metrics) {
     return new FeatureLevelStore(
         new ZonalBucketPool(
             stores.size() == 1 ? stores.get(0) : new ShardedObjectStore(List.copyOf(stores)),
             location.getZonalBuckets(),
             shard -> opener.openShard(loop, shard, metrics, "zonal_")),
-        level);
+        knownLevel);
   }
 
   /**
@@ -170,7 +175,7 @@ public final class Bucket {
   public ObjectStore openStore(EventLoop otherLoop, Metrics metrics) {
     List<HttpObjectStore> stores =
         location.getShards().stream().map(shard -> openShard(otherLoop, shard, metrics)).toList();
-    return combineShards(stores, otherLoop, metrics, store.getFeatureLevel());
+    return combineShards(stores, otherLoop, metrics);
   }
 
   /** Returns a client of the first shard that shares only the credentials with this bucket. */

@@ -43,9 +43,10 @@ final class FeatureLevelFaults {
     }
     boolean isLevel2 = Math.floorMod(world.getSeed(), 2 * SEED_PERIOD) < SEED_PERIOD;
     world.getFeatureLevels().setLevel(isLevel2 ? FeatureLevel.LEVEL_2 : FeatureLevel.LEVEL_3);
-    world
-        .getStore()
-        .addObserver(new FeatureLevelAudit(world.getStore().getObjects(), cluster.getAudit()));
+    var audit = new FeatureLevelAudit(world.getStore().getObjects(), cluster.getAudit());
+    world.getStore().addObserver(audit);
+    // Otherwise a write that a zonal segment saves would count as one of the next root.
+    world.getZones().getBuckets().forEach(bucket -> bucket.addObserver(audit));
     if (index == HELD_INDEX) {
       return;
     }
