@@ -2,11 +2,13 @@ package io.orgledger.acceptance;
 
 import io.orgledger.acceptance.Flags.UsageException;
 import io.orgledger.acceptance.check.Checker;
+import io.orgledger.acceptance.fault.BacklogFaults;
 import io.orgledger.acceptance.fault.FaultDriver;
 import io.orgledger.acceptance.fault.LocalCluster;
 import io.orgledger.acceptance.fault.Standby;
 import io.orgledger.acceptance.history.History;
 import io.orgledger.acceptance.history.Recorder;
+import io.orgledger.acceptance.soak.MemorySoakRun;
 import io.orgledger.acceptance.soak.SoakReport;
 import io.orgledger.acceptance.soak.SoakRun;
 import io.orgledger.acceptance.workload.Deployment;
@@ -43,6 +45,7 @@ public final class Main {
         check   Checks the history in DIR again.
         soak    Starts processes, and sends bursts up to the limits of every route.
                 [--replica-count 3] [--tenants 2] [--orgs 15000] [--max-p99-ms 300, or 0 for no bound]
+        memory  Starts processes, and writes and reads large change records while backlogs grow.
       All but check take [--seconds 60] [--seed 1] [--launcher ./orgledger].
       local and remote take [--writers 24].\
       """;
@@ -69,6 +72,9 @@ public final class Main {
     List<String> rest = arguments.subList(1, arguments.size());
     if (arguments.get(0).equals("soak")) {
       return runSoak(parseRunFlags(rest, "--replica-count", "--tenants", "--orgs", "--max-p99-ms"));
+    }
+    if (arguments.get(0).equals("memory")) {
+      return runMemorySoak(RunSettings.fromFlags(parseRunFlags(rest)));
     }
     Path directory =
         switch (arguments.get(0)) {
@@ -165,6 +171,25 @@ public final class Main {
                 provider,
                 soakSettings)) {
       SoakReport report = run.runLoad();
+      writeReport(settings.directory(), report.formatReport());
+      return report.getViolations().isEmpty();
+    }
+  }
+
+  private static boolean runMemorySoak(RunSettings settings) throws IOException {
+    String secret = createWebhookSecret();
+    try (Recorder recorder = settings.openRecorder();
+        MockProvider provider = new MockProvider(LOCAL_PROVIDER_ADDRESS, secret, recorder);
+        LocalCluster cluster =
+            new LocalCluster(settings.launcher(), List.of(), settings.directory(), recorder);
+        MemorySoakRun run =
+            new MemorySoakRun(
+                cluster,
+                new BacklogFaults(cluster),
+                cluster.startProcesses(
+                    /* replicaCount= */ 2, /* isForFaults= */ false, provider.getPort(), secret),
+                settings.seed())) {
+      SoakReport report = run.runLoad(settings.duration());
       writeReport(settings.directory(), report.formatReport());
       return report.getViolations().isEmpty();
     }

@@ -79,21 +79,30 @@ public final class LocalCluster implements AutoCloseable {
   public LocalCluster(String launcher, List<String> replicaFlags, Path directory, Recorder recorder)
       throws IOException {
     this.launcher = launcher;
-    this.replicaFlags = List.copyOf(replicaFlags);
+    this.replicaFlags = new ArrayList<>(replicaFlags);
     this.directory = directory;
     this.recorder = recorder;
     store = newStore("store");
   }
 
+  /** Applies to the replicas that {@link #startProcesses} starts. */
+  void addReplicaFlags(String... flags) {
+    replicaFlags.addAll(List.of(flags));
+  }
+
   Store newStore(String name) throws IOException {
+    return newStore(name, "acceptance", "s3-standard");
+  }
+
+  Store newStore(String name, String bucket, String latencyModel) throws IOException {
     int port = FreePorts.findPort();
     List<String> arguments =
         List.of(
             "store",
             "--listen=" + HOST + ":" + port,
             "--data-dir=" + directory.resolve(name),
-            "--bucket=acceptance",
-            "--latency=s3-standard");
+            "--bucket=" + bucket,
+            "--latency=" + latencyModel);
     return new Store(port, newProcess(name, arguments, Map.of()));
   }
 
@@ -246,8 +255,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends a request to the emulator's list of fault rules. */
   void sendFaultRequest(String method, String body) {
+    sendFaultRequest(store, method, body);
+  }
+
+  void sendFaultRequest(Store target, String method, String body) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(formatEndpoint(store.port()) + "/_admin/faults"))
+        HttpRequest.newBuilder(URI.create(formatEndpoint(target.port()) + "/_admin/faults"))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     var response = adminClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();

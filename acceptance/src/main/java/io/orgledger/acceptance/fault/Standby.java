@@ -35,21 +35,25 @@ public final class Standby {
     cluster.startStore(store);
     int proxyPort = FreePorts.findPort();
     cluster.getLinks().openDelayProxy(proxyPort, cluster.getStore().port(), ROUND_TRIP);
-    replicator =
-        cluster.newProcess(
-            "replicator",
-            List.of(
-                "replicate",
-                "--store=" + LocalCluster.STORE_URL,
-                "--endpoint=" + LocalCluster.formatEndpoint(proxyPort),
-                "--to=" + LocalCluster.STORE_URL,
-                "--to-endpoint=" + LocalCluster.formatEndpoint(store.port()),
-                "--status-interval=1s",
-                "--json"),
-            Map.of());
+    replicator = createReplicator(cluster, proxyPort, store);
     replicator.startProcess();
     waitForCut(Instant.EPOCH);
     session.addStandby(cluster.describeDeployment(store));
+  }
+
+  static ManagedProcess createReplicator(
+      LocalCluster cluster, int primaryPort, LocalCluster.Store store) {
+    return cluster.newProcess(
+        "replicator",
+        List.of(
+            "replicate",
+            "--store=" + LocalCluster.STORE_URL,
+            "--endpoint=" + LocalCluster.formatEndpoint(primaryPort),
+            "--to=" + LocalCluster.STORE_URL,
+            "--to-endpoint=" + LocalCluster.formatEndpoint(store.port()),
+            "--status-interval=1s",
+            "--json"),
+        Map.of());
   }
 
   /** Sends SIGKILL to the replicator, and starts it again. */
@@ -91,13 +95,13 @@ public final class Standby {
   }
 
   private void waitForCut(Instant time) {
-    if (!Tasks.waitUntil(() -> hasCutAfter(time), CUT_TIMEOUT)) {
+    if (!Tasks.waitUntil(() -> hasCutAfter(replicator, time), CUT_TIMEOUT)) {
       throw new IllegalStateException(
           "the standby has no cut after " + time + "; see " + replicator.getLogFile());
     }
   }
 
-  private boolean hasCutAfter(Instant time) {
+  static boolean hasCutAfter(ManagedProcess replicator, Instant time) {
     try {
       return Files.readAllLines(replicator.getLogFile()).stream()
           .map(Json::parseText)
