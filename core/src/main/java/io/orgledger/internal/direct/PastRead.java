@@ -105,6 +105,7 @@ final class PastRead<T> {
               .formatted(Text.escapeForLog(key), record.getVersion()));
     }
     past.addRecord(record);
+    operation.resizeReservation(past.getHeapBytes());
     return past.getHeapBytes() <= maxBytes;
   }
 
