@@ -140,6 +140,7 @@ The journal records why the system is as it is: each problem, the options with t
 | --- | --- | --- |
 | [change-history](decisions/state/change-history.md) | Change records, their archive in 16 partitions, and consistent cuts | Current |
 | [messages](decisions/state/messages.md) | Messages are outbox entries with receipts by sequence number; transfers are opt-in | Current |
+| [history-memory](decisions/state/history-memory.md) | Merges of the history keep parts of blocks, and every step reserves its memory | Current |
 | [standby](decisions/state/standby.md) | A standby cluster follows the history, and a promotion fences the primary | Current; its cost at full scale is open |
 | [past-reads](decisions/state/past-reads.md) | Past states, events, usage over time and the change feed | Current |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |

@@ -57,6 +57,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Each new recoverer restarted the wait before a trim](fixed/commit/restart-postpones-trim.md)
 - [A second sealed log delayed an erasure beyond 2 minutes](fixed/commit/second-sealed-log-delays-erasure.md)
 - [A member object was deleted before its log's runs](fixed/commit/member-deleted-before-runs.md)
+- [One slow zonal bucket exhausted the stream writer's heap](fixed/commit/slow-zonal-bucket-exhausts-heap.md)
 - [With the commit stream, a failover stopped while LISTs failed](fixed/commit/stream-failover-needs-list.md)
 - [With the commit stream, a slow store link fails writes](fixed/commit/stream-saturates-link.md)
 - [Restarts of a stuck key's successor postponed the trim of its log](fixed/commit/successor-restarts-postpone-trim.md)
@@ -156,6 +157,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: library
 
+- [`orgledger jobs` filled the heap of an embedding application](fixed/library/pending-work-listing-exhausts-heap.md)
 - [A refused answer was dropped, and its webhook was sent again](fixed/library/refused-answer-dropped.md)
 - [`advanceClock` parks an entry whose handler succeeds](fixed/library/advance-clock-parks-entry.md)
 - [`advanceClock` did not do what its Javadoc said](fixed/library/advance-clock.md)
@@ -308,6 +310,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A head grew with each takeover until no replica could read it](fixed/ownership/head-grows-with-each-takeover.md)
 - [`explain` reported `imported` for a key that was never imported](fixed/ownership/imported-cause-without-import.md)
 - [Cold keys queued only to be refused for lack of memory](fixed/ownership/late-refusal-of-cold-keys.md)
+- [Sealed logs and engines' mailboxes took memory before any reservation](fixed/ownership/memory-counted-after-allocation.md)
 - [`migrate` ended the scan for creation markers too early](fixed/ownership/migrate-ends-marker-scan-early.md)
 - [After the loss of a zone, some keys waited 3 s for a repeated offer](fixed/ownership/offer-ahead-of-view.md)
 - [A recovery's batch left no memory for its own offers](fixed/ownership/recovery-batch-displaces-offers.md)
@@ -339,8 +342,11 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Loads of failing pages held the memory of other keys' reads](fixed/state/failing-pages-hold-memory.md)
 - [One failing run blocked every new organization again](fixed/state/failing-run-keeps-slots.md)
 - [A full key refused every growing write after scattered deletes](fixed/state/full-key-refuses-writes-after-deletes.md)
+- [Merges of compressible change records exhausted the heap](fixed/state/history-merges-exhaust-heap.md)
+- [A scan of the history outlasted its request](fixed/state/history-scan-outlasts-request.md)
 - [Merges of request ids had no reservation](fixed/state/id-merges-without-reservation.md)
 - [A duplicate's status or round was inexact](fixed/state/inexact-duplicate-answers.md)
+- [Reads and copies of large change records exhausted the heap](fixed/state/large-records-exhaust-heap.md)
 - [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
 - [One timeout ended a read without takeover](fixed/state/one-timeout-ends-scan-read.md)
 - [A request's own pages get its write refused (open)](fixed/state/own-pages-refuse-write.md)
