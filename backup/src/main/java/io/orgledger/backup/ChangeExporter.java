@@ -6,6 +6,7 @@ import io.orgledger.api.FeedRequest;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.KeyPartition;
 import io.orgledger.api.RejectedException;
+import io.orgledger.internal.history.ClusterCursor;
 import io.orgledger.json.ChangeJson;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
@@ -153,16 +154,13 @@ public final class ChangeExporter {
     }
     try {
       JsonFields fields = JsonFields.parseObject(Files.readAllBytes(manifest));
-      String actual =
-          "partition "
-              + fields.getText("partition")
-              + " of cluster "
-              + fields.getText("cluster_id");
-      String expected = "partition " + formatPartition() + " of cluster " + clusterId;
-      if (!actual.equals(expected)) {
-        throw new IOException(manifest + " is for " + actual + ", expected " + expected);
+      String actual = fields.getText("partition");
+      if (!actual.equals(formatPartition())) {
+        throw new IOException(
+            manifest + " is for partition " + actual + ", expected " + formatPartition());
       }
-      return fields.getText("cursor");
+      // The feed decides whether it continues the history of that cluster.
+      return ClusterCursor.addClusterId(fields.getText("cursor"), fields.getText("cluster_id"));
     } catch (RejectedException e) {
       throw new IOException(problem + ": " + e.getMessage(), e);
     }

@@ -2,11 +2,9 @@ package io.orgledger.backup;
 
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.value.InvalidInputException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the lines of a file with its manifests. Each manifest covers the lines since the last
@@ -19,6 +17,7 @@ final class ExportVerifier {
   private long lastLineNumber;
   private long firstAddedLineNumber;
   private long lossyRestoreMillis;
+  private long manifestChecksumSum;
   private boolean manifestFound;
   private boolean wholeManifestFound;
   private boolean format1Found;
@@ -46,9 +45,16 @@ final class ExportVerifier {
     return format1Found;
   }
 
-  /** Returns the latest lossy restore that a manifest names, or null. */
-  @Nullable Instant findLossyRestoreTime() {
-    return lossyRestoreMillis == 0 ? null : Instant.ofEpochMilli(lossyRestoreMillis);
+  /** Returns the time of the latest lossy restore that a manifest names, or 0. */
+  long getLossyRestoreMillis() {
+    return lossyRestoreMillis;
+  }
+
+  /**
+   * Returns the sum of the lines' checksums, with those of the damaged lines that have a manifest.
+   */
+  long getChecksumSum() {
+    return manifestChecksumSum + actual.checksumSum();
   }
 
   void addLine(Part part) {
@@ -86,6 +92,7 @@ final class ExportVerifier {
     try {
       JsonFields fields = JsonFields.parseObject(part.json()).getObject(Manifest.MEMBER);
       Manifest expected = Manifest.parseManifest(fields);
+      manifestChecksumSum += expected.checksumSum();
       ExportPartition partition = ExportPartition.parseMembers(fields);
       if (partition == null) {
         wholeManifestFound = true;

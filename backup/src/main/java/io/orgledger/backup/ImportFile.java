@@ -7,7 +7,6 @@ import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +29,8 @@ final class ImportFile {
 
   /** The latest valid line of the first pass. */
   private @Nullable Part previousPart;
+
+  private boolean hasUnreadableOrg;
 
   /**
    * The consecutive parts of one organization, which {@link #readParts(Org, Consumer)} reads again.
@@ -60,6 +61,7 @@ final class ImportFile {
                   .forEach(org -> hashes.addHash(SnapshotFormat.hashOrg(org))),
           (start, part) -> {
             verifier.addLine(part);
+            hasUnreadableOrg |= part.kind() == Part.Kind.UNREADABLE;
             if (part.kind() != Part.Kind.MANIFEST
                 && (previousPart == null || !part.followsPart(previousPart))) {
               hashes.addHash(SnapshotFormat.hashOrg(part.org()));
@@ -98,8 +100,19 @@ final class ImportFile {
     return format1Owner;
   }
 
-  @Nullable Instant findLossyRestoreTime() {
-    return verifier.findLossyRestoreTime();
+  long getLossyRestoreMillis() {
+    return verifier.getLossyRestoreMillis();
+  }
+
+  long getChecksumSum() {
+    return verifier.getChecksumSum();
+  }
+
+  /**
+   * Returns whether a line of the export is damaged, absent, or names an unreadable organization.
+   */
+  boolean omitsOrgs() {
+    return hasUnreadableOrg || !manifestProblems.isEmpty();
   }
 
   boolean hasFormat1Lines() {

@@ -6,13 +6,12 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.backup.Totals.Count;
+import io.orgledger.internal.direct.DirectStoreWriter;
+import io.orgledger.internal.direct.RestoreSource;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -86,15 +85,14 @@ public final class Importer {
     if (!files.get(0).isExport()) {
       return StoreWriter.open(location, settings);
     }
-    Instant lossyRestoreTime =
-        files.stream()
-            .map(ImportFile::findLossyRestoreTime)
-            .filter(Objects::nonNull)
-            .max(Comparator.naturalOrder())
-            .orElse(null);
-    return isFinalExport
-        ? StoreWriter.openForMove(location, settings, lossyRestoreTime)
-        : StoreWriter.openForRestore(location, settings);
+    long sourceMillis =
+        files.stream().mapToLong(ImportFile::getLossyRestoreMillis).max().orElseThrow();
+    var source =
+        new RestoreSource(
+            isFinalExport ? sourceMillis : Math.max(System.currentTimeMillis(), sourceMillis + 1),
+            files.stream().mapToLong(ImportFile::getChecksumSum).sum(),
+            files.stream().anyMatch(ImportFile::omitsOrgs));
+    return DirectStoreWriter.openForRestore(location, settings, source);
   }
 
   private List<ImportFile> openFiles(List<Path> paths) throws IOException {

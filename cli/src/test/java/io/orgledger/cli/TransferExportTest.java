@@ -51,8 +51,8 @@ class TransferExportTest {
       putBalance(target, "payer", "9");
       assertThat(target.runCommand("resume", "payer", "other").exitCode()).isZero();
       waitUntil(() -> !getTransfer(target, 1).path("status").asText().equals("pending"));
-      sendTransfer(target, "late", 2);
-      waitUntil(() -> !getTransfer(target, 2).path("status").asText().equals("pending"));
+      long number = sendTransfer(target, "late", 2);
+      waitUntil(() -> !getTransfer(target, number).path("status").asText().equals("pending"));
       waitUntil(() -> getBalance(target, "payee").equals("4"));
 
       assertThat(getTransfer(target, 1).get("status").asText()).isEqualTo("refunded");
@@ -67,9 +67,11 @@ class TransferExportTest {
         Replica.newBuilder().addApplication(Transfers.newApplication()));
   }
 
-  private static void sendTransfer(TestDeployment deployment, String toOrg, int amount)
+  private static long sendTransfer(TestDeployment deployment, String toOrg, int amount)
       throws Exception {
-    postAction(deployment, "/v1/transfers", formatTransfer("payer", toOrg, amount));
+    return postAction(deployment, "/v1/transfers", formatTransfer("payer", toOrg, amount))
+        .required("number")
+        .asLong();
   }
 
   private static String formatTransfer(String fromOrg, String toOrg, int amount) {
@@ -77,7 +79,7 @@ class TransferExportTest {
         .formatted(fromOrg, toOrg, amount);
   }
 
-  private static JsonNode getTransfer(TestDeployment deployment, int number) throws Exception {
+  private static JsonNode getTransfer(TestDeployment deployment, long number) throws Exception {
     return deployment.requestJson("GET", "/v1/orgs/payer/transfers/" + number, "");
   }
 
@@ -96,9 +98,10 @@ class TransferExportTest {
         .asText();
   }
 
-  private static void postAction(TestDeployment deployment, String path, String body)
+  private static JsonNode postAction(TestDeployment deployment, String path, String body)
       throws Exception {
     JsonNode response = deployment.requestJson("POST", path, UUID.randomUUID().toString(), body);
     assertThat(response.has("code")).as(response.toString()).isFalse();
+    return response;
   }
 }

@@ -2,6 +2,7 @@ package io.orgledger.api;
 
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.DryRunWriter;
+import io.orgledger.internal.direct.RestoreSource;
 import io.orgledger.internal.direct.StoreWorkers;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,8 @@ public interface StoreWriter extends AutoCloseable {
    * the cluster has none yet.
    */
   static StoreWriter openForRestore(StoreLocation location, StoreAccessSettings settings) {
-    return DirectStoreWriter.openForRestore(location, settings, System.currentTimeMillis());
+    return DirectStoreWriter.openForRestore(
+        location, settings, RestoreSource.ofEpoch(System.currentTimeMillis()));
   }
 
   /**
@@ -58,7 +60,9 @@ public interface StoreWriter extends AutoCloseable {
   static StoreWriter openForMove(
       StoreLocation location, StoreAccessSettings settings, @Nullable Instant lossyRestoreTime) {
     return DirectStoreWriter.openForRestore(
-        location, settings, lossyRestoreTime == null ? 0 : lossyRestoreTime.toEpochMilli());
+        location,
+        settings,
+        RestoreSource.ofEpoch(lossyRestoreTime == null ? 0 : lossyRestoreTime.toEpochMilli()));
   }
 
   /**

@@ -113,20 +113,43 @@ public interface Transaction extends StateView {
   @Nullable Timer getFiredTimer();
 
   /**
-   * Returns whether an export was ever imported into this cluster. If so, the exported cluster may
-   * have run this command with another outcome, and delivered its messages, even for a key that the
-   * export lacks. False within an import.
+   * Returns whether an export was ever imported into this cluster, or an operator has accepted the
+   * loss of writes that may have delivered messages. If so, this command may have run before with
+   * another outcome, and delivered its messages, even for a new key. False within an import.
    */
   boolean isRestored();
 
   /**
-   * Returns the time of the latest restore that may have lost writes of this key, or null. The
-   * source, or an earlier restore of its export, may have used values that a counter of this key
-   * has yet to reach. Null within an import.
+   * Returns the time of the latest restore, promotion or accepted loss that may have dropped writes
+   * of this key, or null. Those writes may have used values that a counter of this key has yet to
+   * reach; see {@link #skipLostValues}. Null within an import.
    */
   default @Nullable Instant findLossyRestoreTime() {
     // Only implementations outside this library, such as test doubles, use this body.
     return null;
+  }
+
+  /**
+   * Advances the counter {@code counterName} past the values that dropped writes may have used,
+   * once for each {@linkplain #findLossyRestoreTime loss}. Call it before each {@link #add} whose
+   * result leaves the key as an identifier.
+   *
+   * <p>The counter then includes the time of the loss in epoch milliseconds, which the entry {@code
+   * offsetName} stores. Its range is unused, unless the dropped writes have taken more values than
+   * there were milliseconds since the previous loss.
+   */
+  default void skipLostValues(String counterName, String offsetName) {
+    Instant lossTime = findLossyRestoreTime();
+    if (lossTime == null) {
+      return;
+    }
+    long offset = lossTime.toEpochMilli();
+    long previousOffset = getLong(offsetName);
+    if (offset != previousOffset) {
+      // The counter must also advance if the importer's clock was behind that of the last restore.
+      add(counterName, offset > previousOffset ? offset - previousOffset : offset);
+      put(offsetName, Codec.LONG, offset);
+    }
   }
 
   /**

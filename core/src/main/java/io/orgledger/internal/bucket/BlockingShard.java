@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,11 +218,20 @@ public final class BlockingShard {
     return names;
   }
 
+  /** Returns whether a replica or an import has stored a key or a log here. */
+  boolean hasClusterData() {
+    return hasHeads() || hasName(ObjectNames.LOG_PREFIX, ObjectNames::isRootName);
+  }
+
   boolean hasHeads() {
+    return hasName(ObjectNames.HEAD_PREFIX, ObjectNames::isHeadName);
+  }
+
+  private boolean hasName(String prefix, Predicate<String> filter) {
     String token = null;
     do {
-      Listed page = listPage(ObjectNames.HEAD_PREFIX, token);
-      if (page.names().stream().anyMatch(ObjectNames::isHeadName)) {
+      Listed page = listPage(prefix, token);
+      if (page.names().stream().anyMatch(filter)) {
         return true;
       }
       token = page.continuationToken();

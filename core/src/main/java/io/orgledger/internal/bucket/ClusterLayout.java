@@ -58,14 +58,21 @@ final class ClusterLayout {
   }
 
   private StoredRecord createFirstRecord() {
-    for (int index = 1; index < shards.size(); index++) {
-      if (shards.get(index).readRecord() != null) {
+    for (int index = 0; index < shards.size(); index++) {
+      boolean hasRecord = index > 0 && shards.get(index).readRecord() != null;
+      if (hasRecord || shards.get(index).hasClusterData()) {
         // Either another process has created the cluster since the first read, or this is an error.
         StoredRecord first = shards.get(0).readRecord();
-        if (first == null) {
-          throw newLayoutFailure(index, "belongs to a cluster, but " + shards.get(0) + " is empty");
+        if (first != null) {
+          return first;
         }
-        return first;
+        throw hasRecord
+            ? newLayoutFailure(index, "belongs to a cluster, but " + shards.get(0) + " is empty")
+            : Futures.newFailure(
+                shards.get(index)
+                    + " has keys or logs, but no object 'cluster', and a new one could repeat"
+                    + " invoice numbers: restore that object as docs/recovery.md describes, or use"
+                    + " an empty location");
       }
     }
     return shards

@@ -67,7 +67,9 @@ final class ChangeScan {
               }
               if (failure == null) {
                 onEnded.run();
-              } else if (failure instanceof ArchiveResult.Gap gap && skipsGap.test(gap)) {
+              } else if (failure instanceof ArchiveResult.Gap gap
+                  && gap.nextVersion() - 1 > range.afterVersion()
+                  && skipsGap.test(gap)) {
                 KeyRange rest = KeyRange.ofVersions(gap.nextVersion() - 1, range.lastVersion());
                 scanRecords(rest, visitor, skipsGap, onEnded);
               } else {

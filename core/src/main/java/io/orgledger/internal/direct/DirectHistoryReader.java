@@ -19,10 +19,18 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.Restores;
 import io.orgledger.internal.execution.StoredChange;
+import io.orgledger.internal.history.ClusterCursor;
 import io.orgledger.internal.history.FeedCursor;
 import io.orgledger.internal.history.FeedRead;
 import io.orgledger.internal.history.KeyRange;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectFormat;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -170,8 +178,10 @@ public final class DirectHistoryReader implements HistoryReader {
   public CompletableFuture<FeedPage> readFeed(FeedRequest request) {
     FeedCursor oldest =
         FeedCursor.ofOldest(request.partition().number() - 1, request.partition().count());
-    FeedCursor cursor =
-        request.cursor() == null ? oldest : oldest.decodeLaterCursor(request.cursor());
+    ClusterCursor cursor =
+        request.cursor() == null
+            ? new ClusterCursor(OptionalLong.empty(), oldest)
+            : ClusterCursor.decodeCursor(request.cursor(), oldest);
     var limits =
         new FeedRead.Limits(
             request.limit(),
@@ -182,22 +192,55 @@ public final class DirectHistoryReader implements HistoryReader {
     return submitRead(
         "read the change feed",
         operation ->
-            new FeedRead(
-                    operation.scheduler,
-                    operation.createClient(),
-                    operation.getArchiveMemory(),
-                    cursor,
-                    limits,
-                    operation::setResultBytes,
-                    page -> operation.complete(convertPage(page)),
-                    failure -> ChangeScan.failOperation(operation, failure))
-                .start());
+            checkCursor(
+                operation,
+                cursor,
+                cluster ->
+                    new FeedRead(
+                            operation.scheduler,
+                            operation.createClient(),
+                            operation.getArchiveMemory(),
+                            cursor.position(),
+                            limits,
+                            operation::setResultBytes,
+                            page -> operation.complete(convertPage(page, cluster)),
+                            failure -> ChangeScan.failOperation(operation, failure))
+                        .start()));
   }
 
-  private static FeedPage convertPage(FeedRead.Page page) {
+  /** Reads the {@code cluster} object for each page, since a promotion changes it. */
+  private static void checkCursor(
+      StoreOperation<?> operation, ClusterCursor cursor, Consumer<ClusterRecord> onAccepted) {
+    operation
+        .createClient()
+        .get(
+            GetRequest.of(ObjectNames.CLUSTER),
+            result -> {
+              ClusterRecord cluster;
+              try {
+                // A cluster in memory has no such object.
+                cluster =
+                    result instanceof Found found
+                        ? ObjectFormat.CLUSTER.decode(
+                            ObjectNames.CLUSTER, found.body(), ClusterRecord.parser())
+                        : ClusterRecord.getDefaultInstance();
+              } catch (CorruptObjectException e) {
+                operation.failAsCorrupt(e.getMessage());
+                return;
+              }
+              String refusal = cursor.findRefusal(cluster);
+              if (refusal == null) {
+                onAccepted.accept(cluster);
+              } else {
+                operation.fail(new RejectedException(ErrorCodes.HISTORY_UNAVAILABLE, refusal));
+              }
+            });
+  }
+
+  private static FeedPage convertPage(FeedRead.Page page, ClusterRecord cluster) {
     return new FeedPage(
         page.records().stream().<Change>map(StoredChange::new).toList(),
-        page.cursor().encode(),
+        ClusterCursor.encodeCursor(page.cursor(), cluster),
         page.hasMore(),
         StoredChange.toInstant(page.cursor().getCompleteTime()));
   }

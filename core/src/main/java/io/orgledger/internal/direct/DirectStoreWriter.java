@@ -25,13 +25,11 @@ public final class DirectStoreWriter implements StoreWriter {
   }
 
   public static StoreWriter openForRestore(
-      StoreLocation location, StoreAccessSettings settings, long lossyRestoreMillis) {
+      StoreLocation location, StoreAccessSettings settings, RestoreSource source) {
     var marker = new AtomicReference<RestoreMarker>();
     StoreWorkers workers =
         StoreWorkers.open(
-            location,
-            settings,
-            bucket -> marker.set(new RestoreMarker(bucket, lossyRestoreMillis)));
+            location, settings, bucket -> marker.set(new RestoreMarker(bucket, source)));
     return new DirectStoreWriter(workers, marker.get());
   }
 

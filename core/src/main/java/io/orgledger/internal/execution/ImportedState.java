@@ -92,7 +92,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       long version,
       long nextDueMillis,
       @Nullable Iterable<StoredRequest> rejections,
-      long entryHeapBytes) {}
+      long entryHeapBytes,
+      boolean hasMessages) {}
 
   /**
    * Request ids by ascending timestamp. An id can be saved again after its window: of those with
@@ -330,6 +331,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     ImportedRecords.moveToOutboxQueues(this);
     long nextDueMillis = computeNextDueMillis();
     UnaryOperator<StoredRequest> requestMapper = format1Results.createMapper(version);
+    boolean hasMessages = MessageTable.hasMessages(this);
     close();
     List<StateEntry> entries = listWrittenEntries();
     if (maxRequestVersion > version) {
@@ -369,7 +371,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
         version,
         nextDueMillis,
         vacant ? listAllRequests() : null,
-        overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size());
+        overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size(),
+        hasMessages);
   }
 
   private List<StateEntry> listWrittenEntries() {

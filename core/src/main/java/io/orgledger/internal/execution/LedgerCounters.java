@@ -6,17 +6,20 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.internal.format1.ContestedNames;
 import io.orgledger.internal.page.Direction;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the ledger keeps across an erasure, so that it repeats no invoice number and no webhook id.
- * It is in the library because any command may erase a key that the ledger shares.
+ * What the ledger keeps across an erasure, so that it repeats no invoice number, transfer number or
+ * webhook id. It is in the library because any command may erase a key that the ledger shares.
  */
-record LedgerCounters(
-    @Nullable ByteString lastInvoiceNumber,
-    @Nullable ByteString invoiceNumberOffset,
-    long erasureCount) {
-  private static final String INVOICE_NUMBER_OFFSET = "O";
+record LedgerCounters(Map<String, ByteString> valuesByName, long erasureCount) {
+  /** The numbers of the newest invoice and of the newest transfer, each with its offset. */
+  private static final List<String> NUMBER_NAMES =
+      List.of(ContestedNames.LAST_INVOICE_NUMBER, "O", "T", "U");
+
   private static final String ERASURE_COUNT = "E";
 
   /** Returns null if the ledger neither uses the key nor is the caller. May miss a page. */
@@ -30,20 +33,20 @@ record LedgerCounters(
             .isEmpty()) {
       return null;
     }
+    Map<String, ByteString> valuesByName = new LinkedHashMap<>();
+    for (String name : NUMBER_NAMES) {
+      ByteString value = view.entries.get(LEDGER, name);
+      if (value != null) {
+        valuesByName.put(name, value);
+      }
+    }
     return new LedgerCounters(
-        lastInvoiceNumber,
-        view.entries.get(LEDGER, INVOICE_NUMBER_OFFSET),
-        view.callInNamespace(LEDGER, () -> view.getLong(ERASURE_COUNT)));
+        valuesByName, view.callInNamespace(LEDGER, () -> view.getLong(ERASURE_COUNT)));
   }
 
   /** Writes the counters to the erased {@code entries}, and counts that erasure. */
   void putAfterErasure(EntryTable entries) {
     entries.set(LEDGER, ERASURE_COUNT, ByteString.copyFrom(Codec.LONG.encode(erasureCount + 1)));
-    if (invoiceNumberOffset != null) {
-      entries.set(LEDGER, INVOICE_NUMBER_OFFSET, invoiceNumberOffset);
-    }
-    if (lastInvoiceNumber != null) {
-      entries.set(LEDGER, ContestedNames.LAST_INVOICE_NUMBER, lastInvoiceNumber);
-    }
+    valuesByName.forEach((name, value) -> entries.set(LEDGER, name, value));
   }
 }

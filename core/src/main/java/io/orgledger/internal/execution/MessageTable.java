@@ -32,6 +32,9 @@ final class MessageTable {
   /** Counter: the sequence number of the last message that the key has sent. */
   private static final String SEQUENCE = "n";
 
+  /** Counter: the part of {@link #SEQUENCE} that losses of saved writes have skipped. */
+  private static final String SEQUENCE_OFFSET = "o";
+
   /** Counter: the senders that have receipts. It never decreases. */
   private static final String SENDER_COUNT = "s";
 
@@ -54,9 +57,11 @@ final class MessageTable {
     }
   }
 
-  /** Returns the sequence number of a new message. */
-  static long takeSequence(StateReader transaction) {
+  /** Returns the sequence number of a new message, of which no receiver has a receipt. */
+  static long takeSequence(StateTransaction transaction) {
     recordWrite(transaction);
+    transaction.runInNamespace(
+        MESSAGES, () -> transaction.skipLostValues(SEQUENCE, SEQUENCE_OFFSET));
     long sequence = getLong(transaction, SEQUENCE) + 1;
     setLong(transaction, SEQUENCE, sequence);
     return sequence;
@@ -128,6 +133,11 @@ final class MessageTable {
           "the key has sent messages, such as transfers, that are still pending; resume it if it is"
               + " paused, and try again with a new request id");
     }
+  }
+
+  /** Returns whether the key has ever sent or received a message. */
+  static boolean hasMessages(StateReader view) {
+    return getLong(view, LAST_VERSION) != 0;
   }
 
   /** Returns the entries that an erasure keeps, since a delayed attempt may still arrive. */

@@ -21,7 +21,7 @@ import io.orgledger.internal.format1.Format1Timers;
 import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
-import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StoredMessage;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
@@ -29,6 +29,7 @@ import io.orgledger.internal.proto.TraceParent;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.time.TimeInterval;
 import java.time.Duration;
 import java.time.Instant;
@@ -77,17 +78,21 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public @Nullable Instant findLossyRestoreTime() {
     ByteString mark = overlay.get(StoredNames.RESTORED);
-    long keyMillis = mark == null || mark.isEmpty() ? 0 : Codec.LONG.decode(mark.toByteArray());
-    long millis = Math.max(keyMillis, cluster.clusterRecord().get().getLossyRestoreMillis());
+    ClusterRecord record = cluster.clusterRecord().get();
+    long keyMillis =
+        mark == null
+            ? record.getIncompleteImportMillis()
+            : mark.isEmpty() ? 0 : Codec.LONG.decode(mark.toByteArray());
+    long millis = Math.max(keyMillis, record.getLossyRestoreMillis());
     return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }
 
-  /** Returns whether a lost primary may have attempted {@code entry} after the standby's cut. */
+  /** Returns whether a dropped write may have started the first attempt of {@code entry}. */
   final boolean mayLackAttempts(StoredOutboxEntry entry) {
-    StandbyOrigin origin = cluster.clusterRecord().get().getOrigin();
-    return origin.getIsLossy()
+    long lossMillis = LossEpoch.getLostAttemptsMillis(cluster.clusterRecord().get());
+    return lossMillis != 0
         && entry.getAttemptCount() == 0
-        && entry.getEnqueueMillis() <= origin.getPromotionMillis();
+        && entry.getEnqueueMillis() <= lossMillis;
   }
 
   @Override

@@ -24,6 +24,28 @@ public record FeedCursor(int firstPartition, List<PartitionCursor> positions) {
     return positions.stream().mapToLong(PartitionCursor::time).min().orElseThrow();
   }
 
+  /** Returns the time after which no record has been read. */
+  long getLatestTime() {
+    return positions.stream().mapToLong(PartitionCursor::windowEndTime).max().orElseThrow();
+  }
+
+  /** Returns the position of a reader that has discarded the records after {@code time}. */
+  FeedCursor rewindToTime(long time) {
+    return new FeedCursor(
+        firstPartition,
+        positions.stream()
+            .map(
+                position ->
+                    position.time() >= time
+                        ? PartitionCursor.afterTime(time)
+                        : new PartitionCursor(
+                            position.time(),
+                            Math.min(position.windowEndTime(), time),
+                            position.positionKeyHash(),
+                            position.positionTime()))
+            .toList());
+  }
+
   /** Returns URL-safe text. Times are differences, so a cursor at one time has 60 characters. */
   public String encode() {
     var output = new WireBuffer(0);

@@ -11,12 +11,14 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** The update that removes the records before a partition's pending erasures (safety rule 52). */
@@ -34,28 +36,57 @@ final class PartitionEraser {
   /** The latest time of an erasure of a key with each hash. */
   private final NavigableMap<Long, Long> timesByKeyHash = new TreeMap<>();
 
-  private PartitionEraser(ManifestUpdate update, HistorySettings settings, long maxTime) {
+  /** For a key whose first records stay: the last version of those. */
+  private final Map<ByteString, Long> keptVersionsByKey = new HashMap<>();
+
+  private long minDroppedTime = Long.MAX_VALUE;
+
+  private PartitionEraser(ManifestUpdate update, HistorySettings settings) {
     this.update = update;
     this.settings = settings;
     task = update.task;
-    update.next.clearPendingErasures();
-    for (ChangeRecord erasure : update.base.manifest().getPendingErasuresList()) {
-      if (erasure.getTime() > maxTime) {
-        update.next.addPendingErasures(erasure);
-        continue;
-      }
-      erasuresByKey.put(erasure.getKeyBytes(), erasure);
-      timesByKeyHash.merge(Text.computeHash(erasure.getKey()), erasure.getTime(), Math::max);
-    }
   }
 
   /** Applies the erasures up to {@code maxTime}. */
   static void applyErasures(
       ManifestUpdate update, HistorySettings settings, long maxTime, Runnable onApplied) {
-    var eraser = new PartitionEraser(update, settings, maxTime);
+    var eraser = new PartitionEraser(update, settings);
+    update.next.clearPendingErasures();
+    for (ChangeRecord erasure : update.base.manifest().getPendingErasuresList()) {
+      if (erasure.getTime() > maxTime) {
+        update.next.addPendingErasures(erasure);
+      } else {
+        eraser.addErasure(erasure);
+      }
+    }
     update.task.memory.step.reserveBytes(
         (long) HEAP_BYTES_PER_STEP_BYTE * settings.stepBytes(),
         () -> eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied)));
+  }
+
+  /**
+   * Removes the records up to {@code maxTime} that are above {@code versionsByKey}.
+   *
+   * @param onRewritten gets the earliest time of those records, or the maximum without any
+   */
+  static void removeLaterVersions(
+      ManifestUpdate update,
+      HistorySettings settings,
+      Map<String, Long> versionsByKey,
+      long maxTime,
+      LongConsumer onRewritten) {
+    var eraser = new PartitionEraser(update, settings);
+    versionsByKey.forEach(
+        (key, version) -> {
+          eraser.addErasure(ChangeRecord.newBuilder().setKey(key).setTime(maxTime + 1).build());
+          eraser.keptVersionsByKey.put(ByteString.copyFromUtf8(key), version);
+        });
+    eraser.rewriteRuns(() -> onRewritten.accept(eraser.minDroppedTime));
+  }
+
+  private void addErasure(ChangeRecord erasure) {
+    erasuresByKey.put(erasure.getKeyBytes(), erasure);
+    timesByKeyHash.merge(Text.computeHash(erasure.getKey()), erasure.getTime(), Math::max);
   }
 
   private void rewriteRuns(Runnable onRewritten) {
@@ -108,7 +139,7 @@ final class PartitionEraser {
       callback.accept(List.of(file));
       return;
     }
-    if (isErased(file.getOnlyKeyBytes(), bounds.getMaxTime())) {
+    if (keptVersionsByKey.isEmpty() && isErased(file.getOnlyKeyBytes(), bounds.getMaxTime())) {
       update.next.addDroppedNames(file.getName());
       callback.accept(List.of());
       return;
@@ -162,9 +193,12 @@ final class PartitionEraser {
 
     @Override
     public void addRecord(byte[] records, int offset) throws CorruptObjectException {
-      if (isErased(
-          PackedChanges.getKeyBytes(records, offset), PackedChanges.getTime(records, offset))) {
+      ByteString key = PackedChanges.getKeyBytes(records, offset);
+      long time = PackedChanges.getTime(records, offset);
+      if (isErased(key, time)
+          && PackedChanges.getVersion(records, offset) > keptVersionsByKey.getOrDefault(key, 0L)) {
         hasDroppedRecord = true;
+        minDroppedTime = Math.min(minDroppedTime, time);
       } else {
         builder.addRecord(records, offset);
       }

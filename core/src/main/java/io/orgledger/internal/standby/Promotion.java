@@ -11,6 +11,7 @@ import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StandbyOrigin.Role;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
+import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Standbys;
 import java.util.List;
@@ -209,12 +210,18 @@ public final class Promotion {
                       .toList()));
       return;
     }
+    new IncompleteKeys(replication)
+        .removeLostRecords(incompleteKeys, () -> finishPromotion(incompleteKeys));
+  }
+
+  private void finishPromotion(List<String> incompleteKeys) {
     StandbyProgress progress = replication.getProgress();
-    boolean isLossy =
-        !Progress.isLossless(progress) || progress.getMayLackImports() || !incompleteKeys.isEmpty();
     long nowMillis = replication.scheduler.getWallMillis();
     replication.updateStandbyCluster(
-        record -> Standbys.isStandby(record) ? markPromoted(record, isLossy, nowMillis) : record,
+        record ->
+            Standbys.isStandby(record)
+                ? markPromoted(record, progress, !incompleteKeys.isEmpty(), nowMillis)
+                : record,
         () -> {
           replication.stop();
           onPromoted.accept(
@@ -226,16 +233,22 @@ public final class Promotion {
         });
   }
 
-  /** After a lossy promotion, as after a lossy restore, invoices continue in an unused range. */
-  private static ClusterRecord markPromoted(ClusterRecord record, boolean isLossy, long nowMillis) {
+  private static ClusterRecord markPromoted(
+      ClusterRecord record, StandbyProgress progress, boolean hasIncompleteKeys, long nowMillis) {
+    boolean isLossy =
+        !Progress.isLossless(progress) || progress.getMayLackImports() || hasIncompleteKeys;
     ClusterRecord.Builder next = record.toBuilder();
     next.getOriginBuilder()
         .setRole(Role.ROLE_PROMOTED)
         .setPromotionMillis(nowMillis)
+        .setCutTime(Progress.getCutTime(progress))
         .setIsLossy(isLossy);
+    LossEpoch.endSharedHistory(next, Progress.getCutTime(progress));
     if (isLossy) {
-      long restoreMillis = Math.max(nowMillis, record.getLastLossyImportMillis() + 1);
-      next.setLossyRestoreMillis(restoreMillis).setLastLossyImportMillis(restoreMillis);
+      LossEpoch.raiseEpoch(
+          next,
+          LossEpoch.computeNextEpoch(record, nowMillis),
+          /* mayHaveDelivered= */ hasIncompleteKeys);
     }
     return next.build();
   }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.standby;
 
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -59,7 +60,7 @@ final class SettingsCopier {
   private static ClusterRecord mergeRecords(ClusterRecord primary, ClusterRecord standby) {
     Set<String> commandNames = new TreeSet<>(standby.getCommandNamesList());
     commandNames.addAll(primary.getCommandNamesList());
-    return standby.toBuilder()
+    return LossEpoch.copyEpochs(primary, standby.toBuilder())
         .setFeatureLevel(Math.max(standby.getFeatureLevel(), primary.getFeatureLevel()))
         .clearCommandNames()
         .addAllCommandNames(commandNames)
@@ -67,11 +68,6 @@ final class SettingsCopier {
         .addAllCommandNamespaces(primary.getCommandNamespacesList())
         .setHasInternalOutboxes(
             standby.getHasInternalOutboxes() || primary.getHasInternalOutboxes())
-        .setFirstRound(Math.max(standby.getFirstRound(), primary.getFirstRound()))
-        .setLossyRestoreMillis(
-            Math.max(standby.getLossyRestoreMillis(), primary.getLossyRestoreMillis()))
-        .setLastLossyImportMillis(
-            Math.max(standby.getLastLossyImportMillis(), primary.getLastLossyImportMillis()))
         .build();
   }
 

@@ -7,6 +7,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.NameRange;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
@@ -93,6 +94,7 @@ public final class Transfers {
         transaction,
         request.getFromName(),
         Addition.newBuilder().setAmount(debit).setMin(request.getMin()).build());
+    transaction.skipLostValues(EntryNames.LAST_TRANSFER_NUMBER, EntryNames.TRANSFER_NUMBER_OFFSET);
     long number = transaction.add(EntryNames.LAST_TRANSFER_NUMBER, 1);
     Transfer transfer = Transfer.newBuilder().setNumber(number).setRequest(request).build();
     String messageId = transaction.send(request.getToOrg(), CREDIT, transfer);
@@ -100,10 +102,24 @@ public final class Transfers {
         EntryNames.ofTransfer(number),
         TRANSFER_CODEC,
         transfer.toBuilder().setMessageId(messageId).build());
-    if (number > KEPT_TRANSFER_COUNT) {
-      transaction.delete(EntryNames.ofTransfer(number - KEPT_TRANSFER_COUNT));
-    }
+    deleteOldestTransfer(transaction, number);
     return transfer;
+  }
+
+  private static void deleteOldestTransfer(Transaction transaction, long newestNumber) {
+    long offset = transaction.getLong(EntryNames.TRANSFER_NUMBER_OFFSET);
+    if (newestNumber - offset <= KEPT_TRANSFER_COUNT) {
+      return;
+    }
+    String name = EntryNames.ofTransfer(newestNumber - KEPT_TRANSFER_COUNT);
+    if (transaction.get(name) != null) {
+      transaction.delete(name);
+    } else if (offset != 0) {
+      // That number was skipped, so the oldest transfer precedes the loss.
+      transaction
+          .scan(new NameRange(EntryNames.ofTransfer(0), name), 1)
+          .forEach(oldest -> transaction.delete(oldest.name()));
+    }
   }
 
   /** The entry must exist, so that no amount goes to a misspelled or erased organization. */

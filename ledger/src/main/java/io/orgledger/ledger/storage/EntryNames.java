@@ -21,8 +21,11 @@ public final class EntryNames {
   /** Counter: how often the organization was erased. {@code clearKey} increments it. */
   public static final String ERASURE_COUNT = "E";
 
-  /** Counter: the number of the newest transfer. */
+  /** Counter: the number of the newest transfer. {@code clearKey} keeps it. */
   public static final String LAST_TRANSFER_NUMBER = "T";
+
+  /** Like {@link #INVOICE_NUMBER_OFFSET}, for {@link #LAST_TRANSFER_NUMBER}. */
+  public static final String TRANSFER_NUMBER_OFFSET = "U";
 
   /** Followed by the meter. The value is its {@code ReturnedUsage}. */
   public static final String RETURNED_USAGE_PREFIX = "r";

@@ -1,0 +1,98 @@
+package io.orgledger.internal.history;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orgledger.internal.execution.StoredChange;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.Standbys;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor of the change feed, with the cluster whose history it has read. A successor of that
+ * cluster accepts it only up to the cut of the promotion (safety rule 63).
+ *
+ * @param clusterId empty if the cursor was issued below feature level 4
+ */
+public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
+  /** The text of a {@link FeedCursor} begins with an uppercase letter. */
+  private static final Pattern TEXT_WITH_CLUSTER = Pattern.compile("([0-9a-f]{16})_(.*)");
+
+  /**
+   * Decodes {@code text}, which must be a cursor of the partitions of {@code oldest}.
+   *
+   * @throws IllegalArgumentException if it is not
+   */
+  public static ClusterCursor decodeCursor(String text, FeedCursor oldest) {
+    Matcher matcher = TEXT_WITH_CLUSTER.matcher(text);
+    return matcher.matches()
+        ? new ClusterCursor(
+            OptionalLong.of(HexFormat.fromHexDigitsToLong(matcher.group(1))),
+            oldest.decodeLaterCursor(matcher.group(2)))
+        : new ClusterCursor(OptionalLong.empty(), oldest.decodeLaterCursor(text));
+  }
+
+  /** Returns the text of {@code position} in the history of {@code cluster}. */
+  public static String encodeCursor(FeedCursor position, ClusterRecord cluster) {
+    // A replica of release 0.3.0 could get the next request.
+    return FeatureLevelStore.getLevel(cluster).isAtLeast(FeatureLevel.LEVEL_4)
+        ? addClusterId(position.encode(), formatId(getHistoryId(cluster)))
+        : position.encode();
+  }
+
+  /** Returns the cursor {@code text}, which names {@code clusterId} unless it has named another. */
+  public static String addClusterId(String text, String clusterId) {
+    return TEXT_WITH_CLUSTER.matcher(text).matches() ? text : clusterId + "_" + text;
+  }
+
+  /** Until its promotion, the history of a standby is a prefix of its primary's. */
+  private static long getHistoryId(ClusterRecord cluster) {
+    return Standbys.isStandby(cluster)
+        ? cluster.getOrigin().getPrimary().getClusterId()
+        : cluster.getClusterId();
+  }
+
+  /** Returns why the feed of {@code cluster} cannot continue at this cursor, or null. */
+  public @Nullable String findRefusal(ClusterRecord cluster) {
+    long issuerId = clusterId.orElseGet(() -> inferIssuerId(cluster));
+    if (issuerId == getHistoryId(cluster)) {
+      return null;
+    }
+    Long cutTime = cluster.getPredecessorCutTimesMap().get(issuerId);
+    if (cutTime == null) {
+      return ("the cursor is of cluster %s, whose history cluster %s does not continue: read the"
+              + " feed again without a cursor")
+          .formatted(formatId(issuerId), formatId(cluster.getClusterId()));
+    }
+    return position.getLatestTime() <= cutTime
+        ? null
+        : ("the cursor is of cluster %s, whose changes after %s a promotion has dropped: delete your"
+                + " copy of those changes, and continue with the cursor %s")
+            .formatted(
+                formatId(issuerId),
+                StoredChange.toInstant(cutTime),
+                encodeCursor(position.rewindToTime(cutTime), cluster));
+  }
+
+  /** Only the primary has closed the times between the cut and the promotion. */
+  private long inferIssuerId(ClusterRecord cluster) {
+    StandbyOrigin origin = cluster.getOrigin();
+    long latestTime = position.getLatestTime();
+    return origin.getIsLossy()
+            && origin.getCutTime() != 0
+            && latestTime > origin.getCutTime()
+            && latestTime < MILLISECONDS.toMicros(origin.getPromotionMillis())
+        ? origin.getPrimary().getClusterId()
+        : getHistoryId(cluster);
+  }
+
+  private static String formatId(long clusterId) {
+    return HexFormat.of().toHexDigits(clusterId);
+  }
+}
