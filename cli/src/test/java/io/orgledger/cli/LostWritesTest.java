@@ -30,13 +30,10 @@ import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** No procedure that drops saved writes lets a number, sequence or cursor name two things. */
 @Tag("slow")
 @Timeout(180)
-@Execution(ExecutionMode.CONCURRENT)
 class LostWritesTest extends RestoreFixture {
   private final Instant timestamp = Instant.now();
 

@@ -1,11 +1,13 @@
 package io.orgledger.internal.bucket;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.ZonalBucket;
 import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -17,7 +19,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.ZonalNames;
 import io.orgledger.internal.store.ZonalSets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,31 +28,50 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An operator's view of the recorded zonal buckets. Every method blocks. */
 public final class ZonalAdministration implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 30;
 
   private final EventLoop loop;
+  private final Bucket bucket;
   private final ObjectStore store;
   private final BlockingShard shard;
 
-  /** A recorded set, with the number of logs whose roots name one of its streams. */
-  public record SetStatus(long id, ZonalSet set, int attachedLogCount) {}
+  /** A recorded set, with the roots that name one of its streams. */
+  public record SetStatus(long id, ZonalSet set, List<Root> attachedRoots) {
+    public int attachedLogCount() {
+      return attachedRoots.size();
+    }
+  }
+
+  private record Declaration(SetStatus status, int index) {
+    /** Returns the attached roots whose seals this declaration would first let drop writes. */
+    Stream<Root> findEndangeredRoots() {
+      List<ZonalBucket> buckets = status.set().getBucketsList();
+      boolean isSecond =
+          IntStream.range(0, buckets.size())
+              .anyMatch(other -> other != index && buckets.get(other).getDestroyed());
+      return status.attachedRoots().stream()
+          .filter(root -> isSecond && !ZonalSets.isLossAccepted(status.set(), root));
+    }
+  }
 
   public ZonalAdministration(StoreLocation location) {
     loop = new EventLoop(error -> {});
     try {
-      store = Bucket.openReadOnly(loop, location, new Metrics()).getStore();
+      bucket = Bucket.openReadOnly(loop, location, new Metrics());
     } catch (RuntimeException e) {
       loop.close();
       throw e;
     }
+    store = bucket.getStore();
     shard = new BlockingShard(store, location.toString());
   }
 
   public List<SetStatus> listSets() {
-    Map<Long, Integer> logCountsBySet = countAttachedLogs();
+    Collection<Root> roots = readRoots().values();
     List<SetStatus> sets = new ArrayList<>();
     for (String name : shard.listNames(ZonalNames.SET_PREFIX)) {
       for (long id : ZonalNames.parseId(ZonalNames.SET_PREFIX, name).stream().toArray()) {
@@ -64,7 +85,9 @@ public final class ZonalAdministration implements AutoCloseable {
             new SetStatus(
                 id,
                 set.orElseThrow(() -> Futures.newFailure("object " + name + " is damaged")),
-                logCountsBySet.getOrDefault(id, 0)));
+                roots.stream()
+                    .filter(root -> root.getAttachment().getZonalSetId() == id)
+                    .toList()));
       }
     }
     return sets;
@@ -73,10 +96,11 @@ public final class ZonalAdministration implements AutoCloseable {
   /**
    * Declares the bucket with the URL or endpoint {@code address} destroyed, in every set.
    *
-   * @param acceptsLoss whether a set with attached logs may be left with fewer than two buckets
+   * @param acceptsLoss whether a set with attached logs may be left with fewer than two buckets.
+   *     That covers only the logs that have stopped, so a running log loses no write later
    */
   public void declareDestroyed(String address, boolean acceptsLoss) {
-    Map<ZonalSet, Integer> indexesBySet = new LinkedHashMap<>();
+    List<Declaration> declarations = new ArrayList<>();
     for (SetStatus status : listSets()) {
       List<ZonalBucket> buckets = status.set().getBucketsList();
       int[] indexes =
@@ -90,17 +114,38 @@ public final class ZonalAdministration implements AutoCloseable {
       }
       for (int index : indexes) {
         checkKeepsQuorum(status, index, acceptsLoss);
-        indexesBySet.put(status.set(), index);
+        declarations.add(new Declaration(status, index));
       }
     }
-    if (indexesBySet.isEmpty()) {
+    if (declarations.isEmpty()) {
       throw Futures.newFailure("no replica has used a zonal bucket with the address " + address);
     }
-    indexesBySet.forEach(
-        (set, index) ->
-            this.<ZonalSet>runRequest(
-                "declare " + address + " destroyed",
-                (client, done) -> ZonalSets.declareDestroyed(client, set, index, done)));
+    Map<Long, Long> lossSequences = acceptsLoss ? announceLoss(declarations) : Map.of();
+    for (Declaration declaration : declarations) {
+      this.<ZonalSet>runRequest(
+          "declare " + address + " destroyed",
+          (client, done) ->
+              ZonalSets.declareDestroyed(
+                  client, declaration.status().set(), declaration.index(), lossSequences, done));
+    }
+  }
+
+  /** Returns the sequences of the roots whose seals may drop writes, once the epoch is raised. */
+  private Map<Long, Long> announceLoss(List<Declaration> declarations) {
+    List<Root> roots = declarations.stream().flatMap(Declaration::findEndangeredRoots).toList();
+    if (roots.isEmpty()) {
+      return Map.of();
+    }
+    var announcement = new LossAnnouncement(bucket, shard, this::readRoots);
+    Map<Long, Root> stoppedRoots = announcement.findStoppedRoots();
+    Map<Long, Long> sequencesByLogId =
+        roots.stream()
+            .filter(root -> root.equals(stoppedRoots.get(root.getLogId())))
+            .collect(toMap(Root::getLogId, Root::getSequence));
+    if (!sequencesByLogId.isEmpty()) {
+      announcement.raiseEpoch();
+    }
+    return sequencesByLogId;
   }
 
   private static void checkKeepsQuorum(SetStatus status, int index, boolean acceptsLoss) {
@@ -122,21 +167,23 @@ public final class ZonalAdministration implements AutoCloseable {
         || (!trimmed.isEmpty() && bucket.getEndpoint().equals(trimmed));
   }
 
-  private Map<Long, Integer> countAttachedLogs() {
-    Map<Long, Integer> countsBySet = new ConcurrentHashMap<>();
+  /** Returns the roots of all members, by log id. */
+  private Map<Long, Root> readRoots() {
+    Map<Long, Root> rootsByLogId = new ConcurrentHashMap<>();
     BlockingShard.runForEach(
         shard.listNames(ObjectNames.MEMBER_PREFIX),
         name ->
             ObjectNames.parseMemberLogId(name)
-                .ifPresent(logId -> countsBySet.merge(readSetId(logId), 1, Integer::sum)));
-    return countsBySet;
+                .ifPresent(
+                    logId -> findRoot(logId).ifPresent(root -> rootsByLogId.put(logId, root))));
+    return rootsByLogId;
   }
 
-  private long readSetId(long logId) {
+  private Optional<Root> findRoot(long logId) {
     try {
       return shard.getObject(ObjectNames.getRootName(logId)) instanceof Found root
-          ? ObjectFormat.decodeRoot(logId, root.body()).getAttachment().getZonalSetId()
-          : 0;
+          ? Optional.of(ObjectFormat.decodeRoot(logId, root.body()))
+          : Optional.empty();
     } catch (CorruptObjectException e) {
       throw Futures.newFailure(String.valueOf(e.getMessage()));
     }

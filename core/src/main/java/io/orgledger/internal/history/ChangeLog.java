@@ -84,7 +84,10 @@ public final class ChangeLog {
    */
   public record HeadWrite(long version, long nextDueMillis, @Nullable CapturedChange change) {}
 
-  /** {@code scheduler} and {@code store} must end with the log. */
+  /**
+   * {@code scheduler} and {@code store} must end with the log. {@code intervalConfirmation} also
+   * waits until the regional bucket has the saved writes (safety rule 64).
+   */
   public ChangeLog(
       long logId,
       Scheduler scheduler,
@@ -92,6 +95,7 @@ public final class ChangeLog {
       HistorySettings settings,
       StoreClient store,
       Uploader.LogConfirmation confirmation,
+      Uploader.LogConfirmation intervalConfirmation,
       MemoryBudget budget,
       Lifetime lifetime,
       Metrics metrics) {
@@ -104,20 +108,19 @@ public final class ChangeLog {
             budget.getAccount("change_records", MemoryBudget.Priority.REQUEST, lifetime));
     maxPendingBytes = Math.min(MAX_PENDING_BYTES, budget.getWorkLimitBytes() / WORK_LIMIT_DIVISOR);
     pendingHeads = new PendingHeads(store);
-    var uploader = new Uploader(store, confirmation);
     intervals =
         new IntervalWriter(
             logId,
             scheduler,
             settings,
             store,
-            uploader,
+            new Uploader(store, intervalConfirmation),
             clock,
             () -> Math.min(openChunk.minTime, pendingHeads.getMinTime()),
             this::listAcknowledgedStandbys,
             memory,
             metrics);
-    largeRecords = new LargeRecordWriter(scheduler, uploader, memory);
+    largeRecords = new LargeRecordWriter(scheduler, new Uploader(store, confirmation), memory);
     recordCount = metrics.getCounter("history_records_total");
     metrics.setGauge("history_unarchived_bytes", this::getPendingBytes);
   }
@@ -388,9 +391,10 @@ public final class ChangeLog {
     return chunk.encodedBatch;
   }
 
-  /** Adds the records of all batches so far that are not archived. */
+  /** Adds the records of all batches so far that are not archived, and the known loss epoch. */
   public void fillRoot(Root.Builder root) {
     intervals.fillRoot(root);
+    root.setLossEpochMillis(cluster.get().getLossyRestoreMillis());
   }
 
   /** Runs {@code callback} once a run may save the writes so far. */

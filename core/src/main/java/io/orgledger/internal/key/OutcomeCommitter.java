@@ -1,9 +1,11 @@
 package io.orgledger.internal.key;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.log.EarlyConfirmation;
 import io.orgledger.internal.log.LogKeyEntry;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * store has confirmed what they depend on (safety rules 1, 7 and 8).
  */
 final class OutcomeCommitter {
+  /** An idle key's older jobs depend on its entry in the due index (safety rule 64). */
+  private static final long INDEX_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   private final Scheduler scheduler;
   private final LogWriter log;
   private final Router router;
@@ -58,7 +63,10 @@ final class OutcomeCommitter {
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
       call.markPossiblyApplied();
     }
-    if (status == Status.STATUS_SAVED) {
+    if (status == Status.STATUS_SAVED && DueIndex.isIndexKey(held.getKey())) {
+      log.appendWrite(listing, () -> log.runAfterRegionalSave(INDEX_ROOT_DELAY_NANOS, answer));
+      onWrite.accept(held, nowNanos);
+    } else if (status == Status.STATUS_SAVED) {
       log.appendWrite(listing, answer);
       onWrite.accept(held, nowNanos);
     } else if (status == Status.STATUS_DUPLICATE && !hasErasableContent(response)) {

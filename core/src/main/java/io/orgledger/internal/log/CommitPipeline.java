@@ -7,6 +7,7 @@ import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.history.ChangeLog;
 import io.orgledger.internal.log.RunBuilder.DeferredWrites;
 import io.orgledger.internal.proto.BatchTiming;
@@ -46,6 +47,7 @@ final class CommitPipeline {
   private final CommitPacer pacer;
   private final BatchAccumulator accumulator;
   private final ReadBarrier barrier;
+  private final RegionalBarrier regionalBarrier;
 
   private final StreamSender stream;
 
@@ -120,12 +122,18 @@ final class CommitPipeline {
     pacer = new CommitPacer(settings, scheduler.getNanos());
     accumulator = new BatchAccumulator(scheduler, settings, runSet, this::scheduleRequests);
     barrier = new ReadBarrier(logId, scheduler, lifetime, rootWriter, this::scheduleRequests);
+    regionalBarrier =
+        new RegionalBarrier(new ScopedScheduler(scheduler, lifetime), () -> commitRoot(() -> {}));
     stream = streams.openLog(logId, rootWriter::readRoot, new StreamListener());
     savedWriteCount = metrics.getCounter("saved_writes_total");
   }
 
   ReadBarrier getReadBarrier() {
     return barrier;
+  }
+
+  RegionalBarrier getRegionalBarrier() {
+    return regionalBarrier;
   }
 
   @Nullable CommitTiming getLatestCommit() {
@@ -283,6 +291,7 @@ final class CommitPipeline {
     UnsavedBatch batch = appendBatch();
     List<Runnable> callbacks = commitCallbacks;
     callbacks.addAll(barrier.takeCallbacks());
+    callbacks.addAll(regionalBarrier.takeCallbacks());
     commitCallbacks = new ArrayList<>();
     Root.Builder builder = rootWriter.createNextRoot();
     List<String> droppedRuns = runSet.fillRoot(builder);
@@ -298,6 +307,7 @@ final class CommitPipeline {
               hasOverdueWrites(latencyNanos) && hedging.tryHedgeImmediately(scheduler.getNanos());
           hedging.finishPut(latencyNanos);
           pacer.recordEnd(scheduler.getNanos());
+          regionalBarrier.onRootSaved(batch.number);
           stream.onRootSaved(root);
           runSet.deleteRuns(droppedRuns);
           long nowNanos = scheduler.getNanos();
@@ -347,6 +357,9 @@ final class CommitPipeline {
     ByteString records = batch.records().concat(changes.takeBatch(isStreaming()));
     stream.appendBatch(unsaved.number, records, batch.runs(), unsaved.getWriteCount());
     unsavedBatches.add(unsaved);
+    if (stream.isZonal()) {
+      regionalBarrier.onZonalBatch(unsaved.number);
+    }
     return unsaved;
   }
 }

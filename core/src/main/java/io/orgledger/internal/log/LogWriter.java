@@ -105,6 +105,7 @@ public final class LogWriter {
             history,
             stores.createClient(Priority.PAGE_READ, lifetime),
             confirmation,
+            callback -> runAfterRegionalSave(0, () -> confirmation.confirmOpen(callback)),
             memory,
             lifetime,
             metrics.createScopedView(lifetime));
@@ -211,6 +212,14 @@ public final class LogWriter {
   /** Runs {@code onSaved} when a root put that begins after this call is accepted. */
   public void commitRoot(Runnable onSaved) {
     pipeline.commitRoot(onSaved);
+  }
+
+  /**
+   * Runs {@code onSaved} once the regional bucket has everything that is saved so far (rule 64). On
+   * a zonal stream that needs a root, which begins within {@code maxDelayNanos}.
+   */
+  public void runAfterRegionalSave(long maxDelayNanos, Runnable onSaved) {
+    pipeline.getRegionalBarrier().runAfterSave(maxDelayNanos, onSaved);
   }
 
   /** Runs {@code onOpen} when a request that begins after this call shows the log open (rule 7). */

@@ -3,10 +3,12 @@ package io.orgledger.internal.store;
 import static java.util.stream.Collectors.joining;
 
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.ZonalBucket;
 import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +46,14 @@ public final class ZonalSets {
         result -> callback.accept(decodeSet(setId, result instanceof Found found ? found : null)));
   }
 
-  /** Stores {@code set} with its endpoints, keeps its destroyed buckets, and reports the record. */
+  /** Stores {@code set} with its endpoints, keeps its declarations, and reports the record. */
   public static void registerSet(StoreClient store, ZonalSet set, Consumer<ZonalSet> callback) {
     updateSet(
         store,
         set,
         stored -> {
-          ZonalSet.Builder merged = set.toBuilder();
+          ZonalSet.Builder merged =
+              stored.toBuilder().clearBuckets().addAllBuckets(set.getBucketsList());
           for (int index = 0; index < BUCKET_COUNT; index++) {
             merged.getBucketsBuilder(index).setDestroyed(stored.getBuckets(index).getDestroyed());
           }
@@ -59,17 +62,36 @@ public final class ZonalSets {
         callback);
   }
 
-  /** Records that the contents of the bucket {@code index} are gone for good (rule 32). */
+  /**
+   * Records that the contents of the bucket {@code index} are gone for good (rule 32).
+   *
+   * @param lossSequences by log id, the sequence of the root whose later writes may be dropped
+   */
   public static void declareDestroyed(
-      StoreClient store, ZonalSet set, int index, Consumer<ZonalSet> callback) {
+      StoreClient store,
+      ZonalSet set,
+      int index,
+      Map<Long, Long> lossSequences,
+      Consumer<ZonalSet> callback) {
     updateSet(
         store,
         set,
-        stored ->
-            stored.toBuilder()
-                .setBuckets(index, stored.getBuckets(index).toBuilder().setDestroyed(true))
-                .build(),
+        stored -> {
+          ZonalSet.Builder declared = stored.toBuilder();
+          declared.getBucketsBuilder(index).setDestroyed(true);
+          lossSequences.forEach(
+              (logId, sequence) ->
+                  declared.putAcceptedLossSequences(
+                      logId,
+                      Math.max(sequence, stored.getAcceptedLossSequencesOrDefault(logId, 0))));
+          return declared.build();
+        },
         callback);
+  }
+
+  /** Returns whether an operator has accepted the loss of the writes that follow {@code root}. */
+  public static boolean isLossAccepted(ZonalSet set, Root root) {
+    return set.getAcceptedLossSequencesOrDefault(root.getLogId(), 0) >= root.getSequence();
   }
 
   /** Applies {@code change} to the record of {@code set}, or to {@code set} if there is none. */

@@ -65,7 +65,9 @@ final class QuorumRequests {
   /** The number of buckets that include one of any two in which the stream can save a segment. */
   private final int quorumSize;
 
-  /** Below {@link #quorumSize} once an operator has declared too many buckets destroyed. */
+  /**
+   * Below {@link #quorumSize} once an operator has accepted the loss of the writes after this root.
+   */
   private int requiredCount;
 
   /** Sends one request to the bucket {@code index}. It reports no answer for a damaged object. */
@@ -164,6 +166,8 @@ final class QuorumRequests {
         stored -> {
           if (stored != null) {
             set = stored;
+          }
+          if (stored != null && ZonalSets.isLossAccepted(stored, root)) {
             long keptCount =
                 IntStream.range(0, BUCKET_COUNT)
                     .filter(

@@ -45,7 +45,7 @@ final class QuorumSink implements SegmentSink {
     Target(ZonalBucketWriter bucket, long streamNumber) {
       this.bucket = bucket;
       segments = bucket.openStream(streamNumber);
-      chain = bucket.getMarkers().getChain();
+      chain = bucket.isDeclared() ? null : bucket.getMarkers().getChain();
     }
 
     boolean hasBacklog() {

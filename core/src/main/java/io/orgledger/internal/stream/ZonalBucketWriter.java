@@ -18,6 +18,7 @@ final class ZonalBucketWriter {
   private final SlotSweeper sweeper;
   private final Map<Long, StoredSegments> segmentsByStream = new HashMap<>();
   private final List<Runnable> sweepCallbacks = new ArrayList<>();
+  private boolean isDeclared;
 
   ZonalBucketWriter(
       long logId, StoreClient regional, ZonalSet set, int index, Runnable onDataLoss) {
@@ -41,7 +42,7 @@ final class ZonalBucketWriter {
 
   /** Returns whether new segments should be put in this bucket. */
   boolean isUsable() {
-    return !isDestroyed() && markers.getChain() != null && getFailure() == null;
+    return !isDeclared && markers.getChain() != null && getFailure() == null;
   }
 
   /** Returns why the bucket gets no segments, or null if none of its requests has failed. */
@@ -54,14 +55,26 @@ final class ZonalBucketWriter {
     return markers.getFailure();
   }
 
+  boolean isDeclared() {
+    return isDeclared;
+  }
+
+  /** Returns whether the bucket is declared destroyed, and gets no further request. */
   boolean isDestroyed() {
     return !lifetime.isActive();
   }
 
-  /** Ends all requests, since an operator has stated that the contents are gone (rule 32). */
-  void markDestroyed() {
-    lifetime.close();
-    List.copyOf(sweepCallbacks).forEach(this::finishSweep);
+  /**
+   * Ends the puts of segments, since an operator has stated that the contents are gone (rule 32).
+   * If the bucket {@code mayHaveSegments}, which can be later than that statement, their collection
+   * continues until it fails.
+   */
+  void markDeclared(boolean mayHaveSegments) {
+    isDeclared = true;
+    if (!isDestroyed() && (!mayHaveSegments || getFailure() != null)) {
+      lifetime.close();
+      List.copyOf(sweepCallbacks).forEach(this::finishSweep);
+    }
   }
 
   /** Runs {@code onEnded} after a sweep that begins now, or once the bucket is destroyed. */

@@ -18,11 +18,15 @@ import java.util.function.Consumer;
 
 /**
  * The segments and reservations that the zonal streams of one sealed log have left (rules 21 and
- * 32). Each step covers every bucket that is not declared destroyed, or reports one that fails.
+ * 32). Each step covers every bucket, or reports one that fails. A bucket that is declared
+ * destroyed is omitted once it fails; it may have got segments before the log knew of that.
  */
 public final class ZonalGarbage {
   private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long REMOVAL_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  /** A declared bucket is usually gone, and each retired log would wait for it. */
+  private static final int DECLARED_TIMEOUT_DIVISOR = 5;
 
   private final StoreClient store;
   private final long logId;
@@ -40,6 +44,10 @@ public final class ZonalGarbage {
     BucketGarbage(ZonalSet set, int index) {
       this.set = set;
       this.index = index;
+    }
+
+    boolean isDeclared() {
+      return set.getBuckets(index).getDestroyed();
     }
 
     String describeBucket() {
@@ -96,9 +104,7 @@ public final class ZonalGarbage {
             return;
           }
           for (int index = 0; index < set.getBucketsCount(); index++) {
-            if (!set.getBuckets(index).getDestroyed()) {
-              buckets.add(new BucketGarbage(set, index));
-            }
+            buckets.add(new BucketGarbage(set, index));
           }
           runInAllBuckets(this::listBucket, LISTING_TIMEOUT_NANOS, onListed);
         });
@@ -162,27 +168,33 @@ public final class ZonalGarbage {
     Lifetime lifetime = new Lifetime();
     StoreClient client = store.createScopedClient(lifetime::isActive);
     List<BucketGarbage> pending = new ArrayList<>(buckets);
-    Consumer<BucketGarbage> reportFailure =
-        bucket -> {
-          lifetime.close();
-          onUnreachable.accept("the requests to zonal bucket " + bucket.describeBucket() + " fail");
+    BiConsumer<BucketGarbage, Boolean> finishBucket =
+        (bucket, hasSucceeded) -> {
+          if (!lifetime.isActive() || !pending.remove(bucket)) {
+            return;
+          }
+          if (!hasSucceeded && !bucket.isDeclared()) {
+            lifetime.close();
+            onUnreachable.accept(
+                "the requests to zonal bucket " + bucket.describeBucket() + " fail");
+            return;
+          }
+          if (!hasSucceeded) {
+            buckets.remove(bucket);
+          }
+          if (pending.isEmpty()) {
+            lifetime.close();
+            onDone.run();
+          }
         };
-    client.scheduleTask(timeoutNanos, () -> reportFailure.accept(pending.get(0)));
-    for (BucketGarbage bucket : buckets) {
+    for (BucketGarbage bucket : List.copyOf(buckets)) {
+      client.scheduleTask(
+          bucket.isDeclared() ? timeoutNanos / DECLARED_TIMEOUT_DIVISOR : timeoutNanos,
+          () -> finishBucket.accept(bucket, false));
       step.runStep(
           bucket,
           client.createZonalClient(bucket.set, bucket.index),
-          hasSucceeded -> {
-            if (!lifetime.isActive()) {
-              return;
-            }
-            if (!hasSucceeded) {
-              reportFailure.accept(bucket);
-            } else if (pending.remove(bucket) && pending.isEmpty()) {
-              lifetime.close();
-              onDone.run();
-            }
-          });
+          hasSucceeded -> finishBucket.accept(bucket, hasSucceeded));
     }
   }
 }

@@ -29,7 +29,7 @@ final class ZonalTier {
   /** A log that writes no stream renews its markers once a minute. */
   private static final int IDLE_MARKER_TICKS = 120;
 
-  /** While a bucket fails, the record is read this often for an operator's statement. */
+  /** The record is read this often for an operator's statement. */
   private static final int RECORD_POLL_TICKS = 10;
 
   private final long logId;
@@ -94,7 +94,7 @@ final class ZonalTier {
     accessingRecord = false;
     for (int index = 0; index < BUCKET_COUNT; index++) {
       if (stored.getBuckets(index).getDestroyed()) {
-        buckets.get(index).markDestroyed();
+        buckets.get(index).markDeclared(/* mayHaveSegments= */ hasStream);
       }
     }
   }
@@ -165,9 +165,7 @@ final class ZonalTier {
       }
     }
     renewMarkers(isWriting || tickCount % IDLE_MARKER_TICKS == 0);
-    if (tickCount % RECORD_POLL_TICKS == 0
-        && !accessingRecord
-        && buckets.stream().anyMatch(bucket -> !bucket.isUsable() && !bucket.isDestroyed())) {
+    if (tickCount % RECORD_POLL_TICKS == 0 && !accessingRecord) {
       accessingRecord = true;
       ZonalSets.readSet(store, setId, stored -> applyRecord(stored == null ? set : stored));
     }
@@ -187,7 +185,7 @@ final class ZonalTier {
       onEnded.run();
       return;
     }
-    // A sweep that fails makes the markers fail too, and the record is then polled.
+    // A sweep that fails makes the markers fail too, which ends the wait for a declared bucket.
     renewMarkers(/* includesWorking= */ true);
     int[] pendingCount = {BUCKET_COUNT};
     for (ZonalBucketWriter bucket : buckets) {
@@ -214,7 +212,7 @@ final class ZonalTier {
     for (int index = 0; index < buckets.size(); index++) {
       ZonalBucketWriter bucket = buckets.get(index);
       String failure =
-          bucket.isDestroyed() ? "it is declared destroyed, so replace it" : bucket.getFailure();
+          bucket.isDeclared() ? "it is declared destroyed, so replace it" : bucket.getFailure();
       if (failure != null) {
         String description = ZonalSets.describeBucket(set.getBuckets(index));
         sink.accept(

@@ -1,10 +1,13 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.key.HeldKey;
 import io.orgledger.internal.key.IdleKeySelector;
+import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.proto.IdleMark;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -25,7 +28,11 @@ final class IdleKeyReleaser {
   /** Bounds the releases that wait for a slow index or store. */
   private static final int MAX_RUNNING_COUNT = 256;
 
+  /** On a zonal stream, the removal of an entry waits for a periodic root (safety rule 64). */
+  private static final long ROOT_DELAY_NANOS = SECONDS.toNanos(2);
+
   private final Scheduler scheduler;
+  private final LogWriter log;
   private final TransferScheduler transfers;
   private final IdleKeySelector selector;
   private final DueIndexClient index;
@@ -39,6 +46,7 @@ final class IdleKeyReleaser {
 
   IdleKeyReleaser(
       Scheduler scheduler,
+      LogWriter log,
       TransferScheduler transfers,
       IdleKeySelector selector,
       DueIndexClient index,
@@ -46,6 +54,7 @@ final class IdleKeyReleaser {
       BooleanSupplier isEnabled,
       Metrics metrics) {
     this.scheduler = scheduler;
+    this.log = log;
     this.transfers = transfers;
     this.selector = selector;
     this.index = index;
@@ -59,9 +68,9 @@ final class IdleKeyReleaser {
   void onKeyAdded(HeldKey held) {
     IdleMark mark = held.findIdleMark();
     if (mark != null && mark.getWakeMillis() != 0) {
-      held.getListing()
-          .runAfterAcquire(
-              () -> index.removeEntry(DueIndex.createEntry(held.getKey(), mark), () -> {}));
+      Runnable remove =
+          () -> index.removeEntry(DueIndex.createEntry(held.getKey(), mark), () -> {});
+      held.getListing().runAfterAcquire(() -> log.runAfterRegionalSave(ROOT_DELAY_NANOS, remove));
     }
   }
 

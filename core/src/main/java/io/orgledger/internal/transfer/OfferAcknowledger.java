@@ -1,10 +1,12 @@
 package io.orgledger.internal.transfer;
 
 import static io.orgledger.internal.base.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.log.LogKeyEntry;
+import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.proto.Acquired;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
@@ -16,11 +18,16 @@ final class OfferAcknowledger {
   /** Only a log's retirement waits for an offer that is not urgent, so many share a message. */
   private static final long DELAY_NANOS = SECONDS.toNanos(1);
 
+  /** On a zonal stream, the acknowledgements of this period share a root (safety rule 64). */
+  private static final long ROOT_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
   private final Scheduler scheduler;
+  private final LogWriter log;
   private final PeerOutbox outbox;
   private final List<Runnable> delayedSends = new ArrayList<>();
 
-  OfferAcknowledger(Scheduler scheduler, PeerOutbox outbox) {
+  OfferAcknowledger(Scheduler scheduler, LogWriter log, PeerOutbox outbox) {
+    this.log = log;
     this.scheduler = scheduler;
     this.outbox = outbox;
   }
@@ -46,7 +53,7 @@ final class OfferAcknowledger {
     Runnable send =
         () -> outbox.getMessage(custodianLogId, acquired.getKey().length()).addAcquired(acquired);
     if (offer.getUrgent()) {
-      send.run();
+      log.runAfterRegionalSave(ROOT_DELAY_NANOS, send);
       return;
     }
     if (delayedSends.isEmpty()) {
@@ -56,8 +63,9 @@ final class OfferAcknowledger {
   }
 
   private void sendDelayed() {
-    delayedSends.forEach(Runnable::run);
+    List<Runnable> sends = List.copyOf(delayedSends);
     delayedSends.clear();
+    log.runAfterRegionalSave(ROOT_DELAY_NANOS, () -> sends.forEach(Runnable::run));
   }
 
   /** Sends {@code offer}, without its state, to the holder of a later round to acknowledge. */

@@ -92,7 +92,7 @@ public final class TransferCoordinator implements LocalKeys {
         budget.getAccount("log_indexes", MemoryBudget.Priority.LOAD, lifetime), scheduler);
     var corruption = new CorruptionReporter(metrics);
     transfers = new TransferScheduler(scheduler, metrics);
-    var acknowledger = new OfferAcknowledger(scheduler, outbox);
+    var acknowledger = new OfferAcknowledger(scheduler, log, outbox);
     var archiver =
         new SealedLogArchiver(
             scheduler,
@@ -130,6 +130,7 @@ public final class TransferCoordinator implements LocalKeys {
     idleKeyReleaser =
         new IdleKeyReleaser(
             scheduler,
+            log,
             transfers,
             keys.getIdleKeys(),
             dueIndex,

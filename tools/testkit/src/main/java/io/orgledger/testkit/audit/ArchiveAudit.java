@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveAudit {
   private final Map<String, Found> objects;
   private final ToLongFunction<String> savedVersions;
+  private final ZonalDependencyAudit dependencies;
   private final Map<String, Map<Long, Summary>> summariesByKey = new HashMap<>();
   private final List<Partition> partitions =
       Stream.generate(Partition::new).limit(HistoryNames.PARTITION_COUNT).toList();
@@ -47,7 +48,11 @@ public final class ArchiveAudit {
     final List<Long> pendingTimes = new ArrayList<>();
   }
 
-  ArchiveAudit(Map<String, Found> objects, ToLongFunction<String> savedVersions) {
+  ArchiveAudit(
+      Map<String, Found> objects,
+      ToLongFunction<String> savedVersions,
+      ZonalDependencyAudit dependencies) {
+    this.dependencies = dependencies;
     this.objects = objects;
     this.savedVersions = savedVersions;
   }
@@ -107,6 +112,7 @@ public final class ArchiveAudit {
         key,
         name,
         version);
+    dependencies.auditArchivedRecord(key, version);
     Map<Long, Summary> summaries = summariesByKey.computeIfAbsent(key, unused -> new HashMap<>());
     var summary = new Summary(record.getTime(), record.toByteString().hashCode());
     Summary earlier = summaries.putIfAbsent(version, summary);

@@ -17,9 +17,11 @@ import java.util.function.ToLongFunction;
 /** Follows the saved entries of the due index, and checks safety rules 40 to 42. */
 final class DueIndexAudit {
   private final ToLongFunction<String> highestAcquiredRound;
+  private final ZonalDependencyAudit dependencies;
   private final Set<DueEntry> entries = new LinkedHashSet<>();
 
-  DueIndexAudit(ToLongFunction<String> highestAcquiredRound) {
+  DueIndexAudit(ToLongFunction<String> highestAcquiredRound, ZonalDependencyAudit dependencies) {
+    this.dependencies = dependencies;
     this.highestAcquiredRound = highestAcquiredRound;
   }
 
@@ -39,6 +41,7 @@ final class DueIndexAudit {
             "rule 41: key=%s: the entry of round %d is removed, but no log has listed a higher one",
             entry.getKey(),
             entry.getRound());
+        dependencies.auditEndOfCustody(entry.getKey(), entry.getRound(), /* custodianLogId= */ 0);
       }
     }
   }

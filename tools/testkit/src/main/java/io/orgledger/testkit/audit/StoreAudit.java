@@ -47,7 +47,9 @@ public final class StoreAudit {
   private final ArchiveAudit history;
   private final StreamAudit streams = new StreamAudit();
   private final QuorumAudit quorum = new QuorumAudit();
-  private final DueIndexAudit dueIndex = new DueIndexAudit(key -> getKey(key).highestAcquiredRound);
+  private final ZonalDependencyAudit dependencies = new ZonalDependencyAudit();
+  private final DueIndexAudit dueIndex =
+      new DueIndexAudit(key -> getKey(key).highestAcquiredRound, dependencies);
 
   /** The roots as they are stored. {@link #logs} has them with their batches from streams. */
   private final Map<Long, Root> storedRoots = new TreeMap<>();
@@ -75,13 +77,16 @@ public final class StoreAudit {
     /** Unlike {@link #highestListedRound}, this omits the heads that end a custody. */
     long highestAcquiredRound;
 
+    /** The latest round whose head has ended a custody. */
+    long unloggedRound;
+
     boolean released;
     boolean hasMarker;
   }
 
   public StoreAudit(Map<String, Found> objects) {
     this.objects = objects;
-    history = new ArchiveAudit(objects, this::getSavedVersion);
+    history = new ArchiveAudit(objects, this::getSavedVersion, dependencies);
   }
 
   public ArchiveAudit getArchive() {
@@ -91,6 +96,11 @@ public final class StoreAudit {
   /** Returns the highest version that has landed. */
   public long getSavedVersion(String key) {
     return getKey(key).savedVersion;
+  }
+
+  /** Returns whether the saved {@code version} has landed only in zonal buckets. */
+  public boolean isOnlyZonal(String key, long version) {
+    return dependencies.isOnlyZonal(key, version);
   }
 
   /** Returns the next due time of the saved state in epoch milliseconds, or 0 if there is none. */
@@ -427,6 +437,7 @@ public final class StoreAudit {
       if (audited.released && (head.hasIdle() || isWithoutEntries(head))) {
         // With no timer to lose, this head ends the custody as an acquire does.
         audited.highestListedRound = head.getRound();
+        audited.unloggedRound = head.getRound();
       }
     }
     audited.head = head;
@@ -488,6 +499,7 @@ public final class StoreAudit {
   private void auditRoot(Root root) throws CorruptObjectException, InvalidProtocolBufferException {
     auditTransition(getRoot(root.getLogId()), root);
     storedRoots.put(root.getLogId(), root);
+    dependencies.addRoot(root.getLogId(), root.getLastBatch());
     auditLog(root.getLogId());
   }
 
@@ -532,7 +544,21 @@ public final class StoreAudit {
         log.getLastBatch());
     for (Map.Entry<String, Long> changed : log.replaceRoot(root, objects).entrySet()) {
       String key = changed.getKey();
+      long previousVersion = getSavedVersion(key);
       auditRecords(logId, getKey(key), log.getRanges(key));
+      if (root.getAttachment().getZonalSetId() != 0
+          && root.getLastBatch() > getRoot(logId).getLastBatch()) {
+        dependencies.addZonalRecord(
+            key,
+            new ZonalDependencyAudit.ZonalRecord(
+                logId,
+                root.getLastBatch(),
+                log.getListedRound(key),
+                previousVersion,
+                getSavedVersion(key)));
+      } else {
+        dependencies.addRegionalRound(key, log.getListedRound(key));
+      }
       auditRetention(log, key, /* previousRound= */ changed.getValue());
     }
   }
@@ -546,6 +572,9 @@ public final class StoreAudit {
         key,
         logId,
         previousRound);
+    if (log.getListedRound(key) < previousRound && audited.unloggedRound <= previousRound) {
+      dependencies.auditEndOfCustody(key, previousRound, logId);
+    }
     long reachableVersion =
         log.getReachableVersion(key, audited.head.getRound(), getBaseVersion(audited.head));
     check(

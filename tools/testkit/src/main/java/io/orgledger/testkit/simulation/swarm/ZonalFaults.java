@@ -119,7 +119,7 @@ final class ZonalFaults {
       if (set.getBuckets(index).equals(SimulatedZones.FIRST_SET.getBuckets(index))) {
         store.scheduleTask(
             sampler.sampleMillis(100, 20_000).toNanos(),
-            () -> ZonalSets.declareDestroyed(store, set, index, stored -> {}));
+            () -> ZonalSets.declareDestroyed(store, set, index, Map.of(), stored -> {}));
       }
     }
   }

@@ -581,6 +581,7 @@ class ZonalScenarioTest {
         new StoreClient(process.getStore(), process, () -> true),
         SimulatedZones.FIRST_SET,
         index,
+        Map.of(holder.getLogId(), getRoot().getSequence()),
         set -> done[0] = true);
     scenario.waitUntil(() -> done[0]);
   }
