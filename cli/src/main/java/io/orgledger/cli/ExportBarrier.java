@@ -17,6 +17,7 @@ import io.orgledger.internal.direct.DeliveryDigest;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.tcp.PeerKeys;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.IOException;
@@ -55,6 +56,12 @@ final class ExportBarrier implements DeliveryObserver, AutoCloseable {
               + " restore could lose or double a transfer; export without --partition, or add"
               + " --independent-keys if no outbox writes to a key or no replica runs until all"
               + " partitions have ended");
+    }
+    if (cluster.getHasInternalOutboxes() && Standbys.isStandby(cluster)) {
+      throw new IOException(
+          "the keys of a standby are at different times, so they are not a consistent cut, and a"
+              + " restore could lose or double a transfer; export the primary, or add"
+              + " --independent-keys if no outbox writes to a key");
     }
     if (versionQuery == null) {
       boolean hasLevel3 =

@@ -55,6 +55,14 @@ final class PromoteCommand implements Callable<Integer> {
           "Promote although organizations lack writes before the cut, as after an import just before the loss.")
   boolean allowsIncomplete;
 
+  // Off, because past reads and feed cursors end; turn it on if the command reports a damaged
+  // history (journal/decisions/state/verified-promotion.md).
+  @Option(
+      names = "--discard-history",
+      description =
+          "Promote with an empty change history, as when it is damaged. Changed organizations are copied from the primary.")
+  boolean discardsHistory;
+
   @Option(names = "--json", description = "Print JSON.")
   boolean jsonRequested;
 
@@ -68,7 +76,7 @@ final class PromoteCommand implements Callable<Integer> {
         new StandbyPromotion.Options(
             share.createSettings(/* applyInterval= */ Duration.ZERO),
             isPrimaryLost ? null : primaryTimeout,
-            allowsIncomplete);
+            new Promotion.Losses(allowsIncomplete, discardsHistory));
     Promotion.Report report = StandbyPromotion.promoteStandby(store.getLocation(), options);
     StandbyOrigin origin = report.origin();
     ObjectNode document =
@@ -76,7 +84,8 @@ final class PromoteCommand implements Callable<Integer> {
             .createObjectNode()
             .put("cluster_id", HexFormat.of().toHexDigits(report.clusterId()))
             .put("lossless", !origin.getIsLossy())
-            .put("primary_fenced", origin.getIsPrimaryFenced());
+            .put("primary_fenced", origin.getIsPrimaryFenced())
+            .put("history_discarded", report.isHistoryDiscarded());
     ReplicateCommand.putCut(document, report.cutTime(), "cut_age_ms", origin.getPromotionMillis());
     ArrayNode incomplete = document.putArray("incomplete_orgs");
     report.incompleteKeys().forEach(key -> incomplete.addObject().put("org", key));

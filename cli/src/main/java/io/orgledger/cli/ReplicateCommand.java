@@ -87,6 +87,13 @@ final class ReplicateCommand implements Callable<Integer> {
       description = "Make the primary forget this standby, which can then follow it no further.")
   boolean detachRequested;
 
+  // Off, because the standby could then be promoted beside its primary; turn it on if its store is
+  // lost (journal/decisions/state/verified-promotion.md).
+  @Option(
+      names = "--standby-lost",
+      description = "With --detach: send no request to the standby, which is lost or deleted.")
+  boolean isStandbyLost;
+
   @Option(names = "--json", description = "Print each status as one line of JSON.")
   boolean jsonRequested;
 
@@ -96,8 +103,9 @@ final class ReplicateCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException, ExecutionException {
     StoreLocation standby = store.getOtherLocation(standbyUrls, standbyEndpoints, standbyRegion);
     PrintWriter out = spec.commandLine().getOut();
+    Flags.checkUsage(spec, detachRequested || !isStandbyLost, "--standby-lost needs --detach");
     if (detachRequested) {
-      StandbyReplication.detachStandby(store.getLocation(), standby);
+      StandbyReplication.detachStandby(store.getLocation(), standby, isStandbyLost);
       out.println(
           "detached " + standby + "; delete its objects, since erasures no longer reach them");
       return ExitCode.OK;

@@ -37,44 +37,69 @@ import org.slf4j.LoggerFactory;
 public final class PromotionWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PromotionWatch.class);
   private static final long START_TIMEOUT_SECONDS = 5;
+  private static final long RECORD_TIMEOUT_SECONDS = 2;
 
   private final EventLoop loop;
   private final StoreLocation location;
+  private final Bucket bucket;
   private final WarningLog warningLog = new WarningLog(PromotionWatch.class);
-  private final Map<Long, CompletableFuture<ObjectStore>> storesById = new ConcurrentHashMap<>();
+  private final Map<ClusterLink, CompletableFuture<ObjectStore>> storesByLink =
+      new ConcurrentHashMap<>();
   private final Set<Long> readingIds = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable ClusterLink successor;
+  private final CompletableFuture<ClusterLink> successor = new CompletableFuture<>();
 
-  public PromotionWatch(EventLoop loop, StoreLocation location) {
+  /** {@code bucket} is the primary's. */
+  public PromotionWatch(EventLoop loop, StoreLocation location, Bucket bucket) {
     this.loop = loop;
     this.location = location;
+    this.bucket = bucket;
   }
 
-  /** Throws if a standby of {@code bucket} has been promoted, and records that there. Blocks. */
-  public void checkStandbys(Bucket bucket) {
+  /** Throws if a standby has been promoted, and records that in the primary. Blocks. */
+  public void checkStandbys() {
     CompletableFuture.allOf(
             bucket.getRecord().getStandbysList().stream()
                 .map(registration -> readStandby(registration.getStandby()))
                 .toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, START_TIMEOUT_SECONDS, SECONDS)
         .join();
-    ClusterLink promoted = successor;
-    if (promoted != null) {
-      bucket.updateRecord(
-          record -> record.setSuccessor(record.hasSuccessor() ? record.getSuccessor() : promoted));
+    if (successor.isDone()) {
+      recordSuccessor(bucket, successor.join());
       bucket.checkWritable();
     }
   }
 
-  /** Returns {@code records}, with a successor from the time that a poll has found one. */
+  /** Keeps replicas from starting in {@code primary}, also without the standby. Blocks. */
+  static void recordSuccessor(Bucket primary, ClusterLink promoted) {
+    primary.updateRecord(
+        record -> record.setSuccessor(record.hasSuccessor() ? record.getSuccessor() : promoted));
+  }
+
+  /**
+   * Returns {@code records}, with a successor once a poll has found one and has recorded it in the
+   * primary. A store that does not accept that put delays it only briefly.
+   */
   public Supplier<ClusterRecord> startPolling(Supplier<ClusterRecord> records) {
     loop.execute(() -> schedulePoll(records));
-    return () -> {
-      ClusterLink promoted = successor;
-      return promoted == null
-          ? records.get()
-          : records.get().toBuilder().setSuccessor(promoted).build();
-    };
+    CompletableFuture<ClusterLink> recorded =
+        successor.thenCompose(
+            promoted ->
+                CompletableFuture.runAsync(
+                        () -> recordSuccessor(bucket, promoted), Callbacks.createPool())
+                    .orTimeout(RECORD_TIMEOUT_SECONDS, SECONDS)
+                    .handle(
+                        (unused, error) -> {
+                          if (error != null) {
+                            LOG.warn(
+                                "cannot record the promotion; repeat 'orgledger promote': {}",
+                                Futures.describeError(error));
+                          }
+                          return promoted;
+                        }));
+    return () ->
+        recorded.isDone()
+            ? records.get().toBuilder().setSuccessor(recorded.join()).build()
+            : records.get();
   }
 
   private void schedulePoll(Supplier<ClusterRecord> records) {
@@ -94,9 +119,9 @@ public final class PromotionWatch {
   private CompletableFuture<?> readStandby(ClusterLink standby) {
     long id = standby.getClusterId();
     readingIds.add(id);
-    return storesById
+    return storesByLink
         .computeIfAbsent(
-            id,
+            standby,
             unused ->
                 CompletableFuture.supplyAsync(() -> openStore(standby), Callbacks.createPool()))
         .thenCompose(
@@ -110,7 +135,7 @@ public final class PromotionWatch {
               String problem =
                   error == null ? inspectRecord(standby, result) : Futures.describeError(error);
               if (error != null) {
-                storesById.remove(id);
+                storesByLink.remove(standby);
               }
               if (problem != null) {
                 loop.execute(
@@ -143,7 +168,7 @@ public final class PromotionWatch {
       }
       if (record.getOrigin().getRole() != StandbyOrigin.Role.ROLE_FOLLOWING) {
         LOG.warn("the standby {} has been promoted", Standbys.describeLink(standby));
-        successor = standby;
+        successor.complete(standby);
       }
       return null;
     } catch (CorruptObjectException e) {

@@ -24,7 +24,7 @@ public final class StandbyPromotion {
    *     fails; null if the primary is lost, and gets no request
    */
   public record Options(
-      ReplicationSettings settings, @Nullable Duration primaryTimeout, boolean allowsIncomplete) {}
+      ReplicationSettings settings, @Nullable Duration primaryTimeout, Promotion.Losses losses) {}
 
   private StandbyPromotion() {}
 
@@ -48,7 +48,7 @@ public final class StandbyPromotion {
               standby.getStore(),
               standby.createLink(),
               options.settings(),
-              options.allowsIncomplete(),
+              options.losses(),
               result::complete,
               reason -> result.completeExceptionally(Futures.newFailure(reason)));
       loop.execute(promotion::start);

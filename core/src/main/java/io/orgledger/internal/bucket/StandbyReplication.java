@@ -15,6 +15,7 @@ import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.Standbys;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,10 +61,12 @@ public final class StandbyReplication implements AutoCloseable {
   }
 
   /**
-   * Makes the primary forget its standby in {@code standbyLocation}, which need not be reachable.
-   * Blocks.
+   * Makes the primary forget its standby in {@code standbyLocation}. Blocks.
+   *
+   * @param isStandbyLost whether to omit the mark that keeps the standby from being promoted
    */
-  public static void detachStandby(StoreLocation primaryLocation, StoreLocation standbyLocation) {
+  public static void detachStandby(
+      StoreLocation primaryLocation, StoreLocation standbyLocation, boolean isStandbyLost) {
     try (var loop = new EventLoop(error -> {}, /* separateIoThreads= */ false)) {
       Bucket primary = Bucket.openReadOnly(loop, primaryLocation, new Metrics());
       List<ClusterLink> standbys =
@@ -86,10 +89,40 @@ public final class StandbyReplication implements AutoCloseable {
                 + ": "
                 + standbys.stream().map(Standbys::describeLink).toList());
       }
+      if (!isStandbyLost) {
+        markDetached(primary, openDetachedStandby(loop, standbyLocation), matches);
+      }
       var store = new BlockingShard(primary.getStore(), primaryLocation.toString());
       for (ClusterLink link : matches) {
         primary.updateRecord(record -> Registrar.removeRegistration(record, link.getClusterId()));
         store.deleteObjects(store.listNames(StandbyNames.getImportPrefix(link.getClusterId())));
+      }
+    }
+  }
+
+  private static Bucket openDetachedStandby(EventLoop loop, StoreLocation location) {
+    try {
+      return Bucket.openReadOnly(loop, location, new Metrics());
+    } catch (UncheckedIOException e) {
+      throw Futures.newFailure(
+          "cannot mark the standby as detached: "
+              + e.getMessage()
+              + ". If it is lost or deleted, and has not been promoted, add --standby-lost");
+    }
+  }
+
+  /** Throws if the promotion of {@code standby} has begun, and records that in the primary. */
+  private static void markDetached(Bucket primary, Bucket standby, List<ClusterLink> links) {
+    for (ClusterLink link : links) {
+      if (link.getClusterId() == standby.getRecord().getClusterId()) {
+        standby.updateRecord(Registrar::markDetached);
+        if (!standby.getRecord().getOrigin().getIsDetached()) {
+          PromotionWatch.recordSuccessor(primary, link);
+          throw Futures.newFailure(
+              "cannot detach "
+                  + Standbys.describeLink(link)
+                  + ": it has been promoted, and has replaced this cluster");
+        }
       }
     }
   }
@@ -116,7 +149,10 @@ public final class StandbyReplication implements AutoCloseable {
     standby.updateRecord(
         record -> {
           // A replica stores its command names before it joins.
-          if (!record.hasOrigin() && isEmpty && record.getCommandNamesCount() == 0) {
+          if (record.hasOrigin()
+              // The primary's address may have changed.
+              ? record.getOrigin().getPrimary().getClusterId() == link.getClusterId()
+              : isEmpty && record.getCommandNamesCount() == 0) {
             record.getOriginBuilder().setPrimary(link);
           }
         });

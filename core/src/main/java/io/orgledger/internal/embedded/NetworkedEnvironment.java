@@ -121,8 +121,8 @@ public final class NetworkedEnvironment implements Environment {
   @Override
   public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
     Bucket bucket = Bucket.open(loop, location, metrics, retryTimeout);
-    var promotions = new PromotionWatch(loop, location);
-    promotions.checkStandbys(bucket);
+    var promotions = new PromotionWatch(loop, location, bucket);
+    promotions.checkStandbys();
     ApplicationCheck.registerCommands(bucket, application, missingCommandsAllowed);
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
     PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord(), retryTimeout);

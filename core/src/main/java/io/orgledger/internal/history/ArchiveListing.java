@@ -3,7 +3,9 @@ package io.orgledger.internal.history;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.StoreClient;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -62,6 +64,35 @@ public final class ArchiveListing {
         .filter(interval -> interval.getStandbyIdsList().contains(standbyId))
         .forEach(interval -> logIds.remove(interval.getLogId()));
     return List.copyOf(logIds);
+  }
+
+  /** Returns whether the archival of the sealed log {@code logId} has stored an object. */
+  public boolean hasSealedObject(long logId) {
+    return listing.intervals().stream()
+        .anyMatch(
+            interval ->
+                interval.getLogId() == logId && interval.getKind() != Interval.Kind.KIND_OPEN);
+  }
+
+  /**
+   * Returns whether the logs' records after {@code coveredTime} would be complete once those logs
+   * were sealed and archived.
+   *
+   * @param archivedTimesByLogId from roots that were read before this listing
+   */
+  public boolean hasAllIntervals(Map<Long, Long> archivedTimesByLogId, long coveredTime) {
+    List<Interval> intervals = new ArrayList<>(listing.intervals());
+    archivedTimesByLogId.forEach(
+        (logId, time) ->
+            intervals.add(
+                Interval.newBuilder()
+                    .setLogId(logId)
+                    .setKind(Interval.Kind.KIND_END)
+                    .setStartTime(time)
+                    .build()));
+    return new IntervalListing(intervals, Set.of(), Long.MAX_VALUE)
+            .computeClosedTime(coveredTime, Set.of())
+        == Long.MAX_VALUE;
   }
 
   private Stream<Interval> streamOpenIntervals() {

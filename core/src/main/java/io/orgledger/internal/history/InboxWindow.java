@@ -4,6 +4,7 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * keys, and then added to the standby's archive, which thus never has a record after the cut.
  */
 public final class InboxWindow {
+  static final String INBOX_DESCRIPTION = "the standby's inbox";
+  private static final String ARCHIVE_DESCRIPTION = "the standby";
   private static final int READ_AHEAD_BYTES = 8 << 20;
 
   private final ArchiveTask task;
@@ -24,6 +27,7 @@ public final class InboxWindow {
   private final HistorySettings settings;
   private final StoredManifest inbox;
   private final ChangeRun window;
+  private final long appliedTime;
 
   /** Unless {@code isLast}, the key of the last record may have further ones in the next page. */
   public record Page(List<ChangeRecord> records, boolean isLast) {}
@@ -49,14 +53,37 @@ public final class InboxWindow {
       this.settings = settings;
     }
 
+    /** Fails if the manifest of the inbox or of the archive ends before {@code progress} says. */
+    public void checkManifests(
+        int partition,
+        StandbyProgress.Partition progress,
+        Runnable onIntact,
+        Consumer<CopyFailure> onFailure) {
+      ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
+      StoredManifest absent = StoredManifest.ofAbsent(partition);
+      absent.reload(
+          RunCopy.createSourceTask(task, inboxStore),
+          inbox -> {
+            inbox.checkEndTime(INBOX_DESCRIPTION, progress.getInboxEndTime());
+            absent.reload(
+                task,
+                archive -> {
+                  archive.checkEndTime(ARCHIVE_DESCRIPTION, progress.getAppliedTime());
+                  task.finish();
+                  onIntact.run();
+                });
+          });
+    }
+
     /**
-     * Opens the window after {@code appliedTime}, or passes on null if it is empty.
+     * Opens the window after the applied time of {@code progress}, or passes on null if it is
+     * empty.
      *
      * @param onFailure also replaces the callback of each later call on the window
      */
     public void openWindow(
         int partition,
-        long appliedTime,
+        StandbyProgress.Partition progress,
         long cutTime,
         Consumer<@Nullable InboxWindow> callback,
         Consumer<CopyFailure> onFailure) {
@@ -66,6 +93,8 @@ public final class InboxWindow {
           .reload(
               inboxTask,
               inbox -> {
+                inbox.checkEndTime(INBOX_DESCRIPTION, progress.getInboxEndTime());
+                long appliedTime = progress.getAppliedTime();
                 long startTime = inbox.manifest().getStartTime();
                 if (appliedTime != 0 && appliedTime < startTime) {
                   task.fail(
@@ -85,7 +114,8 @@ public final class InboxWindow {
                           inboxTask,
                           settings,
                           inbox,
-                          window.toBuilder().setEndTime(endTime).build()));
+                          window.toBuilder().setEndTime(endTime).build(),
+                          appliedTime));
                 }
               });
     }
@@ -96,7 +126,9 @@ public final class InboxWindow {
       ArchiveTask inboxTask,
       HistorySettings settings,
       StoredManifest inbox,
-      ChangeRun window) {
+      ChangeRun window,
+      long appliedTime) {
+    this.appliedTime = appliedTime;
     this.task = task;
     this.inboxTask = inboxTask;
     this.settings = settings;
@@ -194,6 +226,7 @@ public final class InboxWindow {
         .reload(
             task,
             archive -> {
+              archive.checkEndTime(ARCHIVE_DESCRIPTION, appliedTime);
               if (archive.manifest().getEndTime() >= window.getEndTime()) {
                 onArchived.run();
               } else {

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  */
 public final class InboxWriter {
   /** The start and end of an inbox to which nothing can be added. */
-  private static final long CLOSED_TIME = Long.MAX_VALUE;
+  public static final long CLOSED_TIME = Long.MAX_VALUE;
 
   private static final int READ_AHEAD_BYTES = 2 << 20;
 
@@ -31,9 +31,10 @@ public final class InboxWriter {
    *
    * @param shippedTime the records up to this time have reached the inbox
    * @param erasedTime the erasures up to this time have been applied, and have left the inbox
+   * @param inboxEndTime the end time of the inbox's manifest
    * @param hasMore whether the next step can copy further records at once
    */
-  public record Position(long shippedTime, long erasedTime, boolean hasMore) {}
+  public record Position(long shippedTime, long erasedTime, long inboxEndTime, boolean hasMore) {}
 
   public InboxWriter(
       int partition,
@@ -65,6 +66,7 @@ public final class InboxWriter {
     var step = new Step(task, RunCopy.createSourceTask(task, primary), listing.listing, onShipped);
     loadInbox(
         task,
+        progress.getInboxEndTime(),
         () ->
             dropRuns(task, progress.getAppliedTime(), () -> step.start(progress.getShippedTime())));
   }
@@ -74,6 +76,7 @@ public final class InboxWriter {
     ArchiveTask task = CopyFailure.createTask(scheduler, inboxStore, memory, onFailure);
     loadInbox(
         task,
+        /* knownEndTime= */ 0,
         () -> {
           var update = new ManifestUpdate(task, inbox, settings);
           update
@@ -95,10 +98,11 @@ public final class InboxWriter {
         });
   }
 
-  private void loadInbox(ArchiveTask task, Runnable onLoaded) {
+  private void loadInbox(ArchiveTask task, long knownEndTime, Runnable onLoaded) {
     inbox.reload(
         task,
         current -> {
+          current.checkEndTime(InboxWindow.INBOX_DESCRIPTION, knownEndTime);
           inbox = current;
           if (current.manifest().getSequence() == sweptSequence) {
             onLoaded.run();
@@ -156,7 +160,9 @@ public final class InboxWriter {
     /** An empty window is not recorded in the inbox, so {@code knownTime} may be after its end. */
     void start(long knownTime) {
       if (inbox.manifest().getEndTime() == CLOSED_TIME) {
-        callback.accept(new Position(knownTime, /* erasedTime= */ 0, /* hasMore= */ false));
+        callback.accept(
+            new Position(
+                knownTime, /* erasedTime= */ 0, /* inboxEndTime= */ 0, /* hasMore= */ false));
         return;
       }
       long shippedTime = Math.max(knownTime, inbox.manifest().getEndTime());
@@ -167,9 +173,7 @@ public final class InboxWriter {
             long startTime = current.manifest().getStartTime();
             if (shippedTime != 0 && shippedTime < startTime) {
               task.fail(
-                  /* isStale= */ false,
-                  current.describeRetention()
-                      + ", which this standby lacks: replicate to an empty location");
+                  /* isStale= */ false, current.describeRetention() + ", which this standby lacks");
             } else {
               loadTail(
                   shippedTime,
@@ -236,7 +240,8 @@ public final class InboxWriter {
           inbox.manifest().getPendingErasuresList().stream()
               .mapToLong(erasure -> erasure.getTime() - 1)
               .reduce(shippedTime, Math::min);
-      callback.accept(new Position(shippedTime, erasedTime, hasMore));
+      callback.accept(
+          new Position(shippedTime, erasedTime, inbox.manifest().getEndTime(), hasMore));
     }
   }
 }

@@ -63,6 +63,15 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
         manifests, (stored, onRead) -> stored.reload(task, onRead::accept), callback);
   }
 
+  /** Throws if this manifest, whose end time only rises, has had the later {@code knownTime}. */
+  void checkEndTime(String owner, long knownTime) throws CorruptObjectException {
+    if (manifest.getEndTime() < knownTime) {
+      throw new CorruptObjectException(
+          HistoryNames.getManifestName(partition) + " of " + owner,
+          etag == null ? "deleted" : "replaced by an earlier version");
+    }
+  }
+
   List<ChangeBounds> listLostRanges(ChangeFilter filter) {
     return manifest.getLostRangesList().stream().filter(filter::overlapsBounds).toList();
   }

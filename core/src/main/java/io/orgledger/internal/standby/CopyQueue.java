@@ -9,15 +9,18 @@ import io.orgledger.internal.head.KeyListing;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.proto.StandbyProgress.MissingErasure;
+import io.orgledger.internal.standby.KeyComparison.Versions;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,7 @@ final class CopyQueue {
   private final StoreClient standby;
   private final @Nullable KeyCopier copier;
   private final Queue<CopyRequest> importRequests = new ArrayDeque<>();
+  private final List<String> repairedKeys = new ArrayList<>();
   private long missingCount;
 
   /** Unless {@code copiesKeys}, the primary is lost or ahead of a frozen cut, and is not read. */
@@ -165,6 +169,54 @@ final class CopyQueue {
                         () -> completeMissingErasures(onDone));
                   });
         });
+  }
+
+  /**
+   * Copies the keys that are behind those of the fenced primary, and stores those that it cannot
+   * compare as missing (safety rule 56).
+   */
+  void copyOutdatedKeys(Runnable onDone) {
+    CopyRequest.listRequests(
+        standby,
+        StandbyNames.MISSING_PREFIX,
+        listed -> {
+          Map<String, List<CopyRequest>> missingByKey =
+              listed.stream().collect(Collectors.groupingBy(CopyRequest::key));
+          new KeyComparison(replication)
+              .compareKeys((page, readNext) -> copyPage(page, missingByKey, readNext), onDone);
+        });
+  }
+
+  private void copyPage(
+      List<Versions> page, Map<String, List<CopyRequest>> missingByKey, Runnable onCopied) {
+    List<CopyRequest> requests =
+        page.stream().filter(Versions::needsCopy).map(Versions::createRequest).toList();
+    copyKeys(
+        requests,
+        failed -> {
+          Set<String> failedKeys =
+              failed.stream().map(CopyRequest::key).collect(Collectors.toSet());
+          requests.stream()
+              .map(CopyRequest::key)
+              .filter(key -> !failedKeys.contains(key))
+              .limit(Promotion.MAX_NAMED_KEY_COUNT - repairedKeys.size())
+              .forEach(repairedKeys::add);
+          // The request for a key that was damaged can name a version that never existed.
+          List<CopyRequest> obsolete =
+              page.stream()
+                  .filter(versions -> !failedKeys.contains(versions.key()))
+                  .flatMap(
+                      versions ->
+                          missingByKey.getOrDefault(versions.key(), List.of()).stream()
+                              .filter(request -> request.version() > versions.primaryVersion()))
+                  .toList();
+          deleteRequests(standby, StandbyNames.MISSING_PREFIX, obsolete, onCopied);
+        });
+  }
+
+  /** Returns the first keys that {@link #copyOutdatedKeys} has copied. */
+  List<String> getRepairedKeys() {
+    return repairedKeys;
   }
 
   /** The primary's erasures wait for these, from the earliest on (safety rule 55). */

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Brings a standby's keys and archive to the cut, from the records in its inbox. */
 final class InboxApplier {
-  private static final int PARTITION_CONCURRENCY = 4;
+  static final int PARTITION_CONCURRENCY = 4;
 
   private final Replication replication;
   private final StandbyKeys keys;
@@ -44,10 +44,10 @@ final class InboxApplier {
       return;
     }
     Runnable repeat = () -> applyPartition(partition, minTime, onApplied);
-    createReader(progress)
+    createReader(replication)
         .openWindow(
             partition,
-            own.getAppliedTime(),
+            own,
             Progress.getCutTime(progress),
             window -> {
               if (window == null) {
@@ -100,14 +100,17 @@ final class InboxApplier {
                     Progress.recordApplication(
                         current, partition, window.getEndTime(), missingErasures),
                 onArchived);
+    // The primary's retention can exceed the default, so nothing expires until it is known.
+    long expiryMillis = progress.getRetentionMillis() == 0 ? 0 : keys.getExpiryMillis();
     // A promotion leaves the archive's erasures and merges to the replicas.
     window.archiveRecords(
         Progress.isFrozen(progress)
             ? saveProgress
-            : () -> window.maintainArchive(keys.getExpiryMillis(), metrics, saveProgress));
+            : () -> window.maintainArchive(expiryMillis, metrics, saveProgress));
   }
 
-  private InboxWindow.Reader createReader(StandbyProgress progress) {
+  static InboxWindow.Reader createReader(Replication replication) {
+    StandbyProgress progress = replication.getProgress();
     HistorySettings history = replication.settings.history();
     return new InboxWindow.Reader(
         replication.scheduler,

@@ -3,53 +3,74 @@ package io.orgledger.internal.standby;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.history.InboxWriter;
 import io.orgledger.internal.store.Standbys;
+import io.orgledger.internal.store.StoreClient;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Brings the partitions of one process to a frozen cut, and closes their inboxes. */
+/**
+ * Brings the partitions of one process to a frozen cut, and closes their inboxes. After a lossless
+ * cut, a partition is final only once its keys have been compared with the primary's.
+ */
 final class PartitionFinisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFinisher.class);
+
   private final Replication replication;
   private final boolean allowsIncomplete;
+  private final boolean copiesKeys;
+  private final long historyStartTime;
   private final List<Integer> partitions;
+  private final CopyQueue copies;
+  private final InboxApplier applier;
+  private final InboxCheck inbox;
 
   PartitionFinisher(Replication replication, boolean allowsIncomplete) {
     this.replication = replication;
     this.allowsIncomplete = allowsIncomplete;
+    copiesKeys = Progress.isLossless(replication.getProgress()) && replication.hasPrimary();
+    historyStartTime = replication.getProgress().getHistoryStartTime();
     partitions =
         replication.settings.partitions().stream()
             .filter(partition -> !replication.getProgress().getPartitions(partition).getIsFinal())
             .toList();
+    var keys = new StandbyKeys(replication);
+    var metrics = new Metrics();
+    copies = new CopyQueue(replication, keys, copiesKeys, metrics);
+    applier = new InboxApplier(replication, keys, copies, metrics);
+    inbox = new InboxCheck(replication);
+  }
+
+  List<String> getRepairedKeys() {
+    return copies.getRepairedKeys();
   }
 
   void finishPartitions(Runnable onFinished) {
-    boolean isLossless = Progress.isLossless(replication.getProgress());
-    boolean copiesKeys = isLossless && replication.hasPrimary();
     if (!Standbys.isStandby(replication.getStandbyCluster())) {
       onFinished.run();
       return;
     }
-    var keys = new StandbyKeys(replication);
-    var metrics = new Metrics();
-    var copies = new CopyQueue(replication, keys, copiesKeys, metrics);
-    Runnable apply =
-        () ->
-            new InboxApplier(replication, keys, copies, metrics)
-                .applyPartitions(partitions, () -> closeInboxes(onFinished));
+    Runnable close = () -> closeInboxes(onFinished);
     if (copiesKeys) {
+      Runnable apply = () -> applyInboxes(() -> copies.copyOutdatedKeys(close));
       repeatStep(
           copies::seedNextPage,
           () ->
               copies.listImports(
                   () -> repeatStep(copies::copyNextImports, () -> copies.copyMissingKeys(apply))));
-    } else if (!isLossless || partitions.isEmpty()) {
-      apply.run();
+    } else if (!Progress.isLossless(replication.getProgress()) || partitions.isEmpty()) {
+      applyInboxes(close);
     } else if (allowsIncomplete) {
       replication.updateProgress(
-          progress -> progress.toBuilder().setMayLackImports(true).build(), apply);
+          progress -> progress.toBuilder().setMayLackImports(true).build(),
+          () -> applyInboxes(close));
     } else {
       replication.fail(
-          "the primary was fenced, but is unreachable before its last imports are copied: repeat the"
-              + " command once it is back, or add --allow-incomplete");
+          "the primary was fenced, but its keys have not been compared with the standby's: repeat"
+              + " the command without --primary-lost once it is back, or add --allow-incomplete");
     }
   }
 
@@ -63,6 +84,47 @@ final class PartitionFinisher {
             onDone.run();
           }
         });
+  }
+
+  private void applyInboxes(Runnable onApplied) {
+    runForEach(
+        historyStartTime == 0
+            ? (partition, onDone) ->
+                inbox.checkManifests(partition, onDone, replication::failOnHistory)
+            : this::discardArchive,
+        () -> applier.applyPartitions(partitions, onApplied));
+  }
+
+  private void discardArchive(int partition, Runnable onDiscarded) {
+    new HistoryReset(replication, replication.createStandbyClient(), partition, historyStartTime)
+        .resetPartition(
+            () ->
+                inbox.checkPartition(
+                    partition, onDiscarded, damage -> skipInbox(partition, damage, onDiscarded)));
+  }
+
+  private void skipInbox(int partition, String damage, Runnable onSkipped) {
+    if (!copiesKeys) {
+      long appliedTime = replication.getProgress().getPartitions(partition).getAppliedTime();
+      String loss =
+          "the keys of partition %d lack the writes after %s: %s"
+              .formatted(partition, Instant.EPOCH.plus(appliedTime, ChronoUnit.MICROS), damage);
+      if (!allowsIncomplete) {
+        replication.fail(loss + "; add --allow-incomplete to promote without those writes");
+        return;
+      }
+      LOGGER.warn("{}", loss);
+    }
+    replication.updateProgress(
+        progress ->
+            Progress.recordApplication(
+                progress.toBuilder()
+                    .setMayLackImports(progress.getMayLackImports() || !copiesKeys)
+                    .build(),
+                partition,
+                Progress.getCutTime(progress),
+                List.of()),
+        onSkipped);
   }
 
   private void closeInboxes(Runnable onClosed) {
@@ -79,10 +141,16 @@ final class PartitionFinisher {
   }
 
   private void closeInbox(int partition, Runnable onClosed) {
+    StoreClient store = replication.createInboxClient();
+    if (historyStartTime != 0) {
+      new HistoryReset(replication, store, partition, InboxWriter.CLOSED_TIME)
+          .resetPartition(onClosed);
+      return;
+    }
     new InboxWriter(
             partition,
             replication.scheduler,
-            replication.createInboxClient(),
+            store,
             replication.settings.history(),
             replication.shippingMemory)
         .closeInbox(
@@ -93,5 +161,10 @@ final class PartitionFinisher {
                     /* time= */ 0,
                     failure,
                     () -> closeInbox(partition, onClosed)));
+  }
+
+  private void runForEach(BiConsumer<Integer, Runnable> task, Runnable onDone) {
+    ConcurrentTasks.runAll(
+        replication.scheduler, partitions, InboxApplier.PARTITION_CONCURRENCY, task, onDone);
   }
 }

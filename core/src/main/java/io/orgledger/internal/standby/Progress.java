@@ -73,6 +73,23 @@ public final class Progress {
         : progress.toBuilder().setPhase(next).build();
   }
 
+  /**
+   * Like {@link #advancePhase}, and makes the history start after the cut and {@code latestTime}. A
+   * lossless cut may then precede writes, so the history starts after every cursor.
+   */
+  static StandbyProgress freezeWithoutHistory(
+      StandbyProgress progress, Phase frozen, long latestTime) {
+    StandbyProgress next = advancePhase(progress, frozen);
+    long startTime =
+        isLossless(next)
+            ? Math.max(getCutTime(next), latestTime) + 1
+            : Math.max(getCutTime(next), 1);
+    return next.getHistoryStartTime() != 0
+            || (frozen == Phase.PHASE_FROZEN_LOSSLESS && !isLossless(next))
+        ? next
+        : next.toBuilder().setHistoryStartTime(startTime).build();
+  }
+
   /** Has no effect on a frozen cut (safety rule 56). */
   static StandbyProgress recordShipment(
       StandbyProgress progress, int partition, InboxWriter.Position position) {
@@ -83,7 +100,8 @@ public final class Progress {
             List.of(partition),
             next ->
                 next.setShippedTime(Math.max(next.getShippedTime(), position.shippedTime()))
-                    .setErasedTime(Math.max(next.getErasedTime(), position.erasedTime())));
+                    .setErasedTime(Math.max(next.getErasedTime(), position.erasedTime()))
+                    .setInboxEndTime(Math.max(next.getInboxEndTime(), position.inboxEndTime())));
   }
 
   static StandbyProgress recordApplication(

@@ -15,47 +15,65 @@ import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Standbys;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to make a standby the primary (safety rule 56). Any attempt continues an earlier one,
- * and those of several processes divide the fourth step by their partitions.
+ * and those of several processes divide the work on keys by their partitions.
  *
  * <ol>
+ *   <li>If it has the primary: checks that it can finish.
  *   <li>Marks the standby as promoting, which the primary's replicas poll.
- *   <li>If it has the primary: fences it, requests copies of the writes that only heads have, and
- *       ships its last records.
+ *   <li>If it has the primary: fences it, and ships its last records.
  *   <li>Freezes the cut.
- *   <li>Applies the inbox up to the cut, and closes it.
+ *   <li>Applies the inbox up to the cut, compares the keys with the fenced primary's, and closes
+ *       the inbox.
  *   <li>Marks the standby as promoted, which lets replicas start.
  * </ol>
  */
 public final class Promotion {
   private static final long FINAL_POLL_NANOS = MILLISECONDS.toNanos(250);
-  private static final int MAX_NAMED_KEY_COUNT = 20;
+  static final int MAX_NAMED_KEY_COUNT = 20;
 
   private final Replication replication;
   private final ClusterLink standby;
-  private final boolean allowsIncomplete;
+  private final Losses losses;
   private final Consumer<Report> onPromoted;
+  private boolean isChecking;
+  private List<String> repairedKeys = List.of();
+
+  /**
+   * What a promotion may give up, besides the writes after the cut of a lost primary.
+   *
+   * @param allowsIncomplete whether keys may lack writes before the cut
+   * @param discardsHistory whether the cluster starts with an empty history
+   */
+  public record Losses(boolean allowsIncomplete, boolean discardsHistory) {
+    public static final Losses NONE = new Losses(false, false);
+  }
 
   /**
    * The outcome of a promotion.
    *
    * @param cutTime the cluster has the writes of the primary up to this causal time
-   * @param incompleteKeys the keys that lack some of those writes
+   * @param incompleteKeys the keys that may lack some of those writes
+   * @param repairedKeys the first keys that this attempt has copied after their comparison
    */
   public record Report(
-      long clusterId, StandbyOrigin origin, long cutTime, List<String> incompleteKeys) {}
+      long clusterId,
+      StandbyOrigin origin,
+      long cutTime,
+      List<String> incompleteKeys,
+      boolean isHistoryDiscarded,
+      List<String> repairedKeys) {}
 
   /**
    * At most one of {@code onPromoted} and {@code onFailure} runs.
    *
-   * @param primary null if it is lost
-   * @param allowsIncomplete whether keys may lack writes before the cut
+   * @param primary null if the operator has declared it lost
    */
   public Promotion(
       Scheduler scheduler,
@@ -63,12 +81,19 @@ public final class Promotion {
       ObjectStore standby,
       ClusterLink standbyLink,
       ReplicationSettings settings,
-      boolean allowsIncomplete,
+      Losses losses,
       Consumer<Report> onPromoted,
       Consumer<String> onFailure) {
-    replication = new Replication(scheduler, standby, primary, settings, onFailure);
+    replication =
+        new Replication(
+            scheduler,
+            standby,
+            primary,
+            settings,
+            reason ->
+                onFailure.accept(isChecking ? reason + ". The primary was not fenced" : reason));
     this.standby = standbyLink;
-    this.allowsIncomplete = allowsIncomplete;
+    this.losses = losses;
     this.onPromoted = onPromoted;
   }
 
@@ -77,21 +102,17 @@ public final class Promotion {
         UnaryOperator.identity(), () -> replication.reloadProgress(this::checkStandby));
   }
 
-  /** Ends this attempt without a callback, as when the primary stops responding. */
-  public void stop() {
-    replication.stop();
-  }
-
   private void checkStandby() {
     StandbyProgress progress = replication.getProgress();
-    if (replication.hasPrimary()) {
+    if (replication.getStandbyCluster().getOrigin().getIsDetached()) {
+      replication.fail(Registrar.DETACHED_REFUSAL);
+    } else if (replication.hasPrimary()) {
       replication.updatePrimaryCluster(
           UnaryOperator.identity(), primary -> checkPrimary(primary, progress));
     } else if (!Progress.isSeeded(progress)) {
-      replication.fail(
-          "the primary is unreachable, and the standby has not had a copy of all keys yet");
+      replication.fail("the primary is lost, and the standby has not had a copy of all keys yet");
     } else {
-      markPromoting(() -> freezeCut(Phase.PHASE_FROZEN_LOSSY));
+      markPromoting(() -> freezeCut(Phase.PHASE_FROZEN_LOSSY, /* latestTime= */ 0));
     }
   }
 
@@ -105,15 +126,21 @@ public final class Promotion {
       return;
     }
     var logs = new PrimaryLogs(replication);
+    Runnable fence = () -> markPromoting(() -> fencePrimary(logs));
+    if (primary.hasSuccessor()
+        || replication.getStandbyCluster().getOrigin().getRole() != Role.ROLE_FOLLOWING) {
+      // The primary's replicas have stopped, so a refusal would gain nothing.
+      fence.run();
+      return;
+    }
+    isChecking = true;
     logs.listLogs(
         logIds ->
             logs.findOpenLogs(
                 logIds,
                 openLogIds -> {
-                  if (openLogIds.isEmpty()
-                      || Progress.isSeeded(progress)
-                      || primary.hasSuccessor()) {
-                    markPromoting(() -> fencePrimary(logs, openLogIds));
+                  if (openLogIds.isEmpty() || Progress.isSeeded(progress)) {
+                    new PromotionCheck(replication, logs, losses).runChecks(logIds, fence);
                   } else {
                     // The fleet would be down for the whole copy, and its heads could still save
                     // writes.
@@ -124,17 +151,25 @@ public final class Promotion {
                 }));
   }
 
+  /** This CAS and that of a detachment exclude each other. */
   private void markPromoting(Runnable onMarked) {
     updateOrigin(
         origin -> {
-          if (origin.getRole() == Role.ROLE_FOLLOWING) {
+          if (origin.getRole() == Role.ROLE_FOLLOWING && !origin.getIsDetached()) {
             origin.setRole(Role.ROLE_PROMOTING);
           }
         },
-        onMarked);
+        () -> {
+          if (replication.getStandbyCluster().getOrigin().getIsDetached()) {
+            replication.fail(Registrar.DETACHED_REFUSAL);
+          } else {
+            isChecking = false;
+            onMarked.run();
+          }
+        });
   }
 
-  private void fencePrimary(PrimaryLogs logs, Set<Long> openLogIds) {
+  private void fencePrimary(PrimaryLogs logs) {
     replication.updatePrimaryCluster(
         primary ->
             primary.hasSuccessor() ? primary : primary.toBuilder().setSuccessor(standby).build(),
@@ -148,40 +183,67 @@ public final class Promotion {
               logIds ->
                   updateOrigin(
                       origin -> origin.setIsPrimaryFenced(true),
-                      () -> shipLastRecords(primary, logs, logIds, openLogIds)));
+                      () -> shipLastRecords(primary, logs, logIds)));
         });
   }
 
-  private void shipLastRecords(
-      ClusterRecord primary, PrimaryLogs logs, List<Long> logIds, Set<Long> openLogIds) {
+  private void shipLastRecords(ClusterRecord primary, PrimaryLogs logs, List<Long> logIds) {
     if (Progress.isFrozen(replication.getProgress())) {
-      finishPartitions();
+      freezeCut(Phase.PHASE_FROZEN_LOSSLESS, /* latestTime= */ 0);
       return;
     }
     var settings = new SettingsCopier(replication);
-    Runnable freeze =
-        () ->
+    LongConsumer freeze =
+        latestTime ->
             settings.copySettings(
-                primary, () -> settings.copyClock(() -> freezeCut(Phase.PHASE_FROZEN_LOSSLESS)));
+                primary,
+                () -> settings.copyClock(() -> freezeCut(Phase.PHASE_FROZEN_LOSSLESS, latestTime)));
+    if (losses.discardsHistory()) {
+      readLatestTime(freeze);
+      return;
+    }
     logs.archiveLogs(
         logIds,
-        new HeadWriteSearch(replication, openLogIds),
-        () ->
-            ArchiveListing.readLatestTime(
-                replication.scheduler,
-                replication.createPrimaryClient(),
+        archivedTimes ->
+            readLatestTime(
                 latestTime ->
                     new Shipper(replication, ReplicationSettings.ALL_PARTITIONS)
-                        .shipAll(latestTime, freeze)));
+                        .shipAll(latestTime, () -> freeze.accept(latestTime))));
   }
 
-  private void freezeCut(Phase frozen) {
+  private void readLatestTime(LongConsumer callback) {
+    ArchiveListing.readLatestTime(
+        replication.scheduler, replication.createPrimaryClient(), callback);
+  }
+
+  /** Leaves a frozen cut as it is. */
+  private void freezeCut(Phase frozen, long latestTime) {
+    boolean discardsHistory =
+        losses.discardsHistory() && Standbys.isStandby(replication.getStandbyCluster());
     replication.updateProgress(
-        progress -> Progress.advancePhase(progress, frozen), this::finishPartitions);
+        progress ->
+            discardsHistory
+                ? Progress.freezeWithoutHistory(progress, frozen, latestTime)
+                : Progress.advancePhase(progress, frozen),
+        this::finishPartitions);
   }
 
   private void finishPartitions() {
-    new PartitionFinisher(replication, allowsIncomplete).finishPartitions(this::waitForPartitions);
+    if (replication.hasPrimary()
+        && !Progress.isLossless(replication.getProgress())
+        && Standbys.isStandby(replication.getStandbyCluster())) {
+      replication.fail(
+          "an unfinished promotion without the primary has frozen the cut, so the standby lacks the"
+              + " later writes: finish it with --primary-lost. The primary is now fenced, and"
+              + " 'orgledger export' can read those writes there");
+      return;
+    }
+    var finisher = new PartitionFinisher(replication, losses.allowsIncomplete());
+    finisher.finishPartitions(
+        () -> {
+          repairedKeys = finisher.getRepairedKeys();
+          waitForPartitions();
+        });
   }
 
   private void waitForPartitions() {
@@ -198,16 +260,9 @@ public final class Promotion {
 
   private void openCluster(List<String> incompleteKeys) {
     if (!incompleteKeys.isEmpty()
-        && !allowsIncomplete
+        && !losses.allowsIncomplete()
         && Standbys.isStandby(replication.getStandbyCluster())) {
-      replication.fail(
-          "%d keys lack writes before the cut, since they were imported shortly before it or are damaged: %s; add --allow-incomplete to promote without those writes"
-              .formatted(
-                  incompleteKeys.size(),
-                  incompleteKeys.stream()
-                      .limit(MAX_NAMED_KEY_COUNT)
-                      .map(Text::escapeForLog)
-                      .toList()));
+      replication.fail(describeIncompleteKeys(incompleteKeys));
       return;
     }
     new IncompleteKeys(replication)
@@ -228,9 +283,17 @@ public final class Promotion {
               new Report(
                   standby.getClusterId(),
                   replication.getStandbyCluster().getOrigin(),
-                  Progress.getCutTime(progress),
-                  incompleteKeys));
+                  Math.max(Progress.getCutTime(progress), progress.getHistoryStartTime()),
+                  incompleteKeys,
+                  progress.getHistoryStartTime() != 0,
+                  repairedKeys));
         });
+  }
+
+  static String describeIncompleteKeys(List<String> keys) {
+    return "%d keys may lack writes before the cut, since they are damaged or were imported shortly before it: %s; add --allow-incomplete to promote without those writes"
+        .formatted(
+            keys.size(), keys.stream().limit(MAX_NAMED_KEY_COUNT).map(Text::escapeForLog).toList());
   }
 
   private static ClusterRecord markPromoted(
@@ -248,7 +311,7 @@ public final class Promotion {
       LossEpoch.raiseEpoch(
           next,
           LossEpoch.computeNextEpoch(record, nowMillis),
-          /* mayHaveDelivered= */ hasIncompleteKeys);
+          /* mayHaveDelivered= */ hasIncompleteKeys || progress.getMayLackImports());
     }
     return next.build();
   }

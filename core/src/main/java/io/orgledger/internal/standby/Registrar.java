@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.history.ArchiveListing;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.proto.StandbyRegistration;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * erasures and external deliveries wait for it, so it begins only once the history is copied.
  */
 public final class Registrar {
+  static final String DETACHED_REFUSAL =
+      "this standby was detached, and may lack writes: replicate to an empty location";
+
   private static final long MAX_INITIAL_LAG_MICROS = SECONDS.toMicros(30);
 
   private final Replication replication;
@@ -38,6 +42,14 @@ public final class Registrar {
     }
   }
 
+  /** Marks {@code standby} as detached, unless its promotion has begun. */
+  public static ClusterRecord.Builder markDetached(ClusterRecord.Builder standby) {
+    if (standby.getOrigin().getRole() == StandbyOrigin.Role.ROLE_FOLLOWING) {
+      standby.getOriginBuilder().setIsDetached(true);
+    }
+    return standby;
+  }
+
   /** Returns why {@code standby} can no longer follow or replace {@code primary}, or null. */
   static @Nullable String findRefusal(
       ClusterRecord primary, ClusterLink standby, boolean wasRegistered) {
@@ -47,13 +59,15 @@ public final class Registrar {
           + " has replaced the primary";
     }
     return wasRegistered && !Standbys.listIds(primary).contains(standby.getClusterId())
-        ? "this standby was detached, and may lack writes: replicate to an empty location"
+        ? DETACHED_REFUSAL
         : null;
   }
 
   /** Takes the next step. {@code listing} must have begun after the progress had {@code phase}. */
   void runStep(Phase phase, ArchiveListing listing, Runnable onDone) {
-    if (phase != Phase.PHASE_COPYING_HISTORY) {
+    if (replication.getStandbyCluster().getOrigin().getIsDetached()) {
+      replication.fail(DETACHED_REFUSAL);
+    } else if (phase != Phase.PHASE_COPYING_HISTORY) {
       publishProgress(
           () -> {
             if (phase == Phase.PHASE_REGISTERED) {
@@ -92,6 +106,11 @@ public final class Registrar {
           String refusal = findRefusal(primary, standby, /* wasRegistered= */ true);
           if (refusal == null) {
             settings.copySettings(primary, onPublished);
+          } else if (refusal.equals(DETACHED_REFUSAL)) {
+            // The detachment may not have reached the standby.
+            replication.updateStandbyCluster(
+                record -> markDetached(record.toBuilder()).build(),
+                () -> replication.fail(refusal));
           } else {
             replication.fail(refusal);
           }
@@ -104,6 +123,7 @@ public final class Registrar {
     for (StandbyRegistration.Builder registration : next.getStandbysBuilderList()) {
       if (registration.getStandby().getClusterId() == standby.getClusterId()) {
         registration
+            .setStandby(standby)
             .setCutTime(Math.max(registration.getCutTime(), Progress.getCutTime(progress)))
             .setErasedTime(
                 Math.max(registration.getErasedTime(), Progress.getErasedTime(progress)));

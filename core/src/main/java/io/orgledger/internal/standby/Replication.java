@@ -157,6 +157,12 @@ final class Replication {
    * Reloads the progress and runs {@code retry}, unless {@code step} keeps failing at {@code time}.
    */
   void handleFailure(String step, long time, CopyFailure failure, Runnable retry) {
+    handleFailure(step, time, failure, retry, this::failOnHistory);
+  }
+
+  /** Like the above, with {@code onDamage} in place of the end of this run. */
+  void handleFailure(
+      String step, long time, CopyFailure failure, Runnable retry, Consumer<String> onDamage) {
     Failures last = failuresByStep.get(step);
     int count = last == null || last.time() != time ? 1 : last.count() + 1;
     failuresByStep.put(step, new Failures(time, count));
@@ -165,8 +171,15 @@ final class Replication {
       scheduler.schedule(
           count == 1 ? 0 : settings.getPollIntervalNanos(), () -> reloadProgress(retry));
     } else {
-      fail("cannot " + step + ": " + failure.reason());
+      onDamage.accept("cannot " + step + ": " + failure.reason());
     }
+  }
+
+  void failOnHistory(String damage) {
+    fail(
+        damage
+            + "; restore the object, replace this standby, or run 'orgledger promote"
+            + " --discard-history'");
   }
 
   void fail(String reason) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Copies the closed records of some partitions to the inbox, and so advances the cut. */
 final class Shipper {
@@ -53,6 +54,36 @@ final class Shipper {
     }
   }
 
+  /** Ships what is closed now in each partition. */
+  void shipClosed(Runnable onShipped) {
+    shipClosed(writers.keySet(), onShipped);
+  }
+
+  private void shipClosed(Set<Integer> partitions, Runnable onShipped) {
+    if (partitions.isEmpty()) {
+      onShipped.run();
+      return;
+    }
+    Set<Integer> failedPartitions = new TreeSet<>();
+    ArchiveListing.load(
+        primary,
+        listing ->
+            ConcurrentTasks.runAll(
+                replication.scheduler,
+                partitions,
+                partitions.size(),
+                (partition, onDone) ->
+                    shipPartition(
+                        partition,
+                        listing,
+                        onDone,
+                        () -> {
+                          failedPartitions.add(partition);
+                          onDone.run();
+                        }),
+                () -> shipClosed(failedPartitions, onShipped)));
+  }
+
   /** Ships until the cut is at {@code latestTime}, which follows all records, or is frozen. */
   void shipAll(long latestTime, Runnable onShipped) {
     StandbyProgress progress = replication.getProgress();
@@ -81,6 +112,11 @@ final class Shipper {
   }
 
   private void shipPartition(int partition, ArchiveListing listing, Runnable onDone) {
+    shipPartition(partition, listing, onDone, onDone);
+  }
+
+  private void shipPartition(
+      int partition, ArchiveListing listing, Runnable onDone, Runnable onTransientFailure) {
     StandbyProgress.Partition progress = replication.getProgress().getPartitions(partition);
     requireNonNull(writers.get(partition))
         .shipRecords(
@@ -92,7 +128,7 @@ final class Shipper {
                     current -> Progress.recordShipment(current, partition, position),
                     () -> {
                       if (position.hasMore() && !Progress.isFrozen(replication.getProgress())) {
-                        shipPartition(partition, listing, onDone);
+                        shipPartition(partition, listing, onDone, onTransientFailure);
                       } else {
                         onDone.run();
                       }
@@ -100,6 +136,9 @@ final class Shipper {
             // The next attempt needs a new listing, since this one may name deleted objects.
             failure ->
                 replication.handleFailure(
-                    "ship partition " + partition, progress.getShippedTime(), failure, onDone));
+                    "ship partition " + partition,
+                    progress.getShippedTime(),
+                    failure,
+                    onTransientFailure));
   }
 }

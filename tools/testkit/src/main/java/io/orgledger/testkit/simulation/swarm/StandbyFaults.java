@@ -151,7 +151,7 @@ final class StandbyFaults {
             store.createClient(process),
             STANDBY_LINK,
             settings,
-            /* allowsIncomplete= */ !hasPrimary,
+            new Promotion.Losses(/* allowsIncomplete= */ !hasPrimary, /* discardsHistory= */ false),
             report -> {
               exitProcess(process);
               onPromoted.accept(report);

@@ -187,6 +187,16 @@ public final class StandbySimulation {
     world.runUntil(standby::isIdle, sampler.sampleMillis(100, 15_000));
     stopFaults();
     waitUntil(standby::isIdle, "the promotion");
+    // The fence can interrupt an import, whose key then never joins the workload.
+    List<String> repairedKeys =
+        reports.stream()
+            .flatMap(report -> report.repairedKeys().stream())
+            .filter(key -> workload.getKeys().contains(key) || accounts.getKeys().contains(key))
+            .toList();
+    check(
+        repairedKeys.isEmpty(),
+        "rules 53 and 56: only the comparison has found writes of the undamaged keys %s",
+        repairedKeys);
     return reports.get(reports.size() - 1);
   }
 

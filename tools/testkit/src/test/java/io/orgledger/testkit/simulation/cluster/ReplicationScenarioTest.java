@@ -260,7 +260,7 @@ class ReplicationScenarioTest {
             standby.createClient(process),
             STANDBY_LINK,
             settings,
-            /* allowsIncomplete= */ false,
+            Promotion.Losses.NONE,
             reports::add,
             Assertions::fail);
     process.execute(promotion::start);

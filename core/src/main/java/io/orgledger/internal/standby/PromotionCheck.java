@@ -1,0 +1,99 @@
+package io.orgledger.internal.standby;
+
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.history.ArchiveListing;
+import io.orgledger.internal.proto.StandbyProgress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads what a promotion needs while the primary still serves, and fails the promotion if it could
+ * not finish. It changes only what a replica or a replicator could change too.
+ */
+final class PromotionCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PromotionCheck.class);
+
+  private final Replication replication;
+  private final PrimaryLogs logs;
+  private final Promotion.Losses losses;
+
+  PromotionCheck(Replication replication, PrimaryLogs logs, Promotion.Losses losses) {
+    this.replication = replication;
+    this.logs = logs;
+    this.losses = losses;
+  }
+
+  void runChecks(List<Long> logIds, Runnable onPassed) {
+    Runnable next = losses.allowsIncomplete() ? onPassed : () -> checkKeys(onPassed);
+    if (losses.discardsHistory()) {
+      next.run();
+    } else {
+      logs.archiveLogs(
+          logIds,
+          archivedTimes ->
+              ArchiveListing.load(
+                  replication.createPrimaryClient(),
+                  listing ->
+                      new Shipper(replication, ReplicationSettings.ALL_PARTITIONS)
+                          .shipClosed(() -> checkIntervals(listing, archivedTimes, next))));
+    }
+  }
+
+  /** The closed time stands still while a log has no holder, so this does not wait for it. */
+  private void checkIntervals(
+      ArchiveListing listing, Map<Long, Long> archivedTimesByLogId, Runnable onPassed) {
+    long shippedTime =
+        replication.getProgress().getPartitionsList().stream()
+            .mapToLong(StandbyProgress.Partition::getShippedTime)
+            .max()
+            .orElseThrow();
+    if (!listing.hasAllIntervals(archivedTimesByLogId, shippedTime)) {
+      replication.failOnHistory("the primary's changes/ lacks an interval object");
+      return;
+    }
+    var inbox = new InboxCheck(replication);
+    ConcurrentTasks.runAll(
+        replication.scheduler,
+        replication.settings.partitions(),
+        InboxApplier.PARTITION_CONCURRENCY,
+        (partition, onDone) -> inbox.checkPartition(partition, onDone, replication::failOnHistory),
+        onPassed);
+  }
+
+  private void checkKeys(Runnable onPassed) {
+    Set<String> damagedKeys = new TreeSet<>();
+    new KeyComparison(replication)
+        .compareKeys(
+            (page, readNext) -> {
+              for (KeyComparison.Versions versions : page) {
+                if (versions.damage() != null) {
+                  LOGGER.error(
+                      "cannot compare key \"{}\": {}",
+                      Text.escapeForLog(versions.key()),
+                      versions.damage());
+                  damagedKeys.add(versions.key());
+                }
+              }
+              readNext.run();
+            },
+            () -> checkMissingKeys(damagedKeys, onPassed));
+  }
+
+  private void checkMissingKeys(Set<String> damagedKeys, Runnable onPassed) {
+    CopyRequest.listRequests(
+        replication.createStandbyClient(),
+        StandbyNames.MISSING_PREFIX,
+        requests -> {
+          requests.forEach(request -> damagedKeys.add(request.key()));
+          if (damagedKeys.isEmpty()) {
+            onPassed.run();
+          } else {
+            replication.fail(Promotion.describeIncompleteKeys(List.copyOf(damagedKeys)));
+          }
+        });
+  }
+}

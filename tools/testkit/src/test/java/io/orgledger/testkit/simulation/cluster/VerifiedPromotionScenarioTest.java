@@ -1,0 +1,306 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static io.orgledger.testkit.simulation.cluster.StandbyScenario.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.direct.DirectStoreWriter;
+import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.log.LogTrim;
+import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.standby.PrimaryProbe;
+import io.orgledger.internal.standby.Promotion.Losses;
+import io.orgledger.internal.standby.Promotion.Report;
+import io.orgledger.internal.standby.StandbyNames;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.SimulatedProcess;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.cluster.StandbyScenario.RunningReplicator;
+import io.orgledger.testkit.simulation.ledger.StoreInspector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A promotion with the primary loses nothing, or fails; if it can, before the fence. */
+class VerifiedPromotionScenarioTest {
+  private static final Losses WITHOUT_HISTORY =
+      new Losses(/* allowsIncomplete= */ false, /* discardsHistory= */ true);
+  private static final Duration SHORT_APPLY_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration SHIPPING_TIME = Duration.ofSeconds(20);
+  private static final String MANIFEST_NAME =
+      HistoryNames.getManifestName(HistoryNames.getPartition(KEY));
+
+  private final StandbyScenario scenario = new StandbyScenario();
+  private final Scenario primary = scenario.primary;
+  private final SimulatedWorld world = scenario.world;
+
+  @Test
+  void refusesDamagedHistoryBeforeFence() throws CorruptObjectException {
+    saveUnshippedWrites();
+    scenario.isDamaged = VerifiedPromotionScenarioTest::hasRecords;
+
+    assertRefusedBeforeFence("--discard-history");
+
+    assertLosslessWithoutHistory();
+  }
+
+  @Test
+  void finishesAfterHistoryIsDamagedBehindFence() throws CorruptObjectException {
+    saveUnshippedWrites();
+    primary.saveWrites(scenario.holder, 1);
+    scenario.isDamaged = name -> hasRecords(name) && scenario.getPrimaryRecord().hasSuccessor();
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE))
+        .contains("--discard-history")
+        .doesNotContain("was not fenced");
+
+    assertLosslessWithoutHistory();
+  }
+
+  @Test
+  void refusesDeletedIntervalObjectBeforeFence() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL).process().crash();
+    // The manifests must not cover the object.
+    primary.store.addRule(
+        request -> request.name().endsWith("/manifest") && request.isPut(request.name()),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    primary.saveWrites(scenario.holder, 3);
+    world.runFor(SHIPPING_TIME);
+    String deletedName =
+        primary.store.getObjects().keySet().stream()
+            .filter(name -> name.startsWith(ObjectNames.INTERVAL_PREFIX) && hasRecords(name))
+            .findFirst()
+            .orElseThrow();
+    scenario.isUnlisted = deletedName::equals;
+
+    assertRefusedBeforeFence("lacks an interval object");
+  }
+
+  @Test
+  void refusesDeletedInboxManifestBeforeFence() throws CorruptObjectException {
+    deleteManifest(StandbyNames.PREFIX, /* applyInterval= */ Duration.ofHours(1));
+
+    assertRefusedBeforeFence("of the standby's inbox: deleted");
+
+    assertLosslessWithoutHistory();
+  }
+
+  @Test
+  void refusesDeletedArchiveManifestBeforeFence() throws CorruptObjectException {
+    deleteManifest("", SHORT_APPLY_INTERVAL);
+
+    assertRefusedBeforeFence("of the standby: deleted");
+
+    assertLosslessWithoutHistory();
+  }
+
+  @Test
+  void reportsDeletedInboxManifestWithLostPrimary() {
+    deleteManifest(StandbyNames.PREFIX, /* applyInterval= */ Duration.ofHours(1));
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ false, Losses.NONE))
+        .contains("--discard-history");
+    assertThat(scenario.expectFailure(/* hasPrimary= */ false, WITHOUT_HISTORY))
+        .contains("lack the writes after", "--allow-incomplete");
+    Report report =
+        scenario.expectPromotion(
+            /* hasPrimary= */ false,
+            new Losses(/* allowsIncomplete= */ true, /* discardsHistory= */ true));
+
+    assertThat(report.origin().getIsLossy()).isTrue();
+  }
+
+  @Test
+  void appliesInboxWithoutArchiveAndPrimary() {
+    deleteManifest("", /* applyInterval= */ Duration.ofHours(1));
+
+    scenario.expectPromotion(/* hasPrimary= */ false, WITHOUT_HISTORY);
+
+    assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(4);
+  }
+
+  @Test
+  void refusesDamagedKeyBeforeFence() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    scenario.isDamaged = HEAD_NAME::equals;
+
+    assertRefusedBeforeFence("[" + KEY + "]; add --allow-incomplete");
+  }
+
+  @Test
+  void reportsLosslessOnlyOnceEachKeyIsCompared() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    scenario.isDamaged =
+        name -> name.equals(HEAD_NAME) && scenario.getPrimaryRecord().hasSuccessor();
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE)).contains(KEY);
+
+    scenario.isDamaged = name -> false;
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+  }
+
+  @Test
+  void copiesKeyOfInterruptedImport() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    SimulatedProcess importer = world.startProcess("importer");
+    primary.store.addRule(
+        request ->
+            request.clientAddress().equals("importer") && request.name().startsWith("imports/"),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    var unused =
+        new DirectStoreWriter(StoreInspector.createWorkers(importer, importer.getStore()))
+            .importKey("imported", 1, transaction -> transaction.put("entry", new byte[1]));
+    primary.waitUntil(
+        () -> primary.store.getObjects().containsKey(ObjectNames.getHeadName("imported")));
+    importer.crash();
+
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+
+    assertThat(scenario.readStandbyVersion("imported")).as("rule 56: the version").isEqualTo(1);
+  }
+
+  @Test
+  void copiesKeyWhoseHeadIsDeletedInStandby() {
+    RunningReplicator running = scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    world.runFor(SHIPPING_TIME);
+    running.process().crash();
+    scenario.standby.getObjects().remove(HEAD_NAME);
+
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+  }
+
+  @Test
+  void refusesToFinishLossyPromotionWithPrimary() {
+    RunningReplicator running = scenario.startReplicator(Duration.ofHours(1));
+    primary.saveWrites(scenario.holder, 1);
+    world.runFor(SHIPPING_TIME);
+    running.process().crash();
+    primary.saveWrites(scenario.holder, 1);
+    var headPut = scenario.standby.holdNext(request -> request.isPut(HEAD_NAME));
+    SimulatedProcess lossy =
+        scenario.startPromotion(/* hasPrimary= */ false, Losses.NONE).process();
+    world.waitUntil(headPut::isCaptured, TIMEOUT);
+    lossy.crash();
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE))
+        .contains("--primary-lost");
+
+    Report report = scenario.expectPromotion(/* hasPrimary= */ false, Losses.NONE);
+    assertThat(report.origin().getIsLossy()).isTrue();
+    assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(2);
+  }
+
+  /** Such a log was trimmed below feature level 3. */
+  @Test
+  void endsTrimmedLogWithoutEndMarker() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    long logId = scenario.holder.getLogId();
+    world.runFor(SHIPPING_TIME);
+    primary.store.addRule(
+        request -> request.clientAddress().equals("b") && request.name().equals(HEAD_NAME),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    SimulatedReplica recoverer = primary.startReplica("b");
+    scenario.holder.getProcess().crash();
+    world.waitUntil(() -> LogTrim.isTrimmed(primary.audit.getRoot(logId)), TIMEOUT);
+    world.runFor(SHIPPING_TIME);
+    recoverer.getProcess().crash();
+    Set<String> names = primary.store.getObjects().keySet();
+    assertThat(names.removeIf(name -> isEndMarker(name, logId))).isTrue();
+
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+  }
+
+  @Test
+  void expiresNoRecordBeforeRetentionIsKnown() throws CorruptObjectException {
+    world.runFor(Duration.ofMinutes(3));
+    // Only the interval objects of a running replica have the retention.
+    scenario.holder.drain(Scenario.TIMEOUT);
+    world.runFor(SHIPPING_TIME);
+
+    RunningReplicator running = scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    world.runFor(SHIPPING_TIME);
+
+    assertThat(running.replicator().getProgress().getRetentionMillis()).isZero();
+    assertThat(scenario.readStandbyManifest(KEY).getRunsList()).as("the runs").isNotEmpty();
+  }
+
+  @Test
+  void timesOutOnlyWhileProbesAreUnanswered() {
+    SimulatedProcess process = world.startProcess("promoter");
+    List<String> problems = new ArrayList<>();
+    Duration timeout = Duration.ofSeconds(10);
+    process.execute(
+        new PrimaryProbe(process, process.getStore(), timeout.toNanos(), problems::add)::start);
+    world.runFor(timeout);
+    process.pause();
+    world.runFor(timeout.multipliedBy(3));
+    process.resume();
+    world.runFor(timeout.multipliedBy(3));
+    assertThat(problems).isEmpty();
+
+    primary.store.disconnectClient("promoter");
+    world.runFor(timeout.multipliedBy(2));
+
+    assertThat(problems).hasSize(1);
+  }
+
+  private void saveUnshippedWrites() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL).process().crash();
+    primary.saveWrites(scenario.holder, 3);
+    world.runFor(SHIPPING_TIME);
+  }
+
+  private void deleteManifest(String prefix, Duration applyInterval) {
+    RunningReplicator running = scenario.startReplicator(applyInterval);
+    primary.saveWrites(scenario.holder, 3);
+    world.runFor(SHIPPING_TIME);
+    running.process().crash();
+    world.runFor(Duration.ofSeconds(1));
+    scenario.standby.getObjects().remove(prefix + MANIFEST_NAME);
+  }
+
+  private void assertRefusedBeforeFence(String reason) {
+    String failure = scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE);
+    assertThat(scenario.getPrimaryRecord().hasSuccessor()).as("rule 56: the fence").isFalse();
+    assertThat(failure).contains(reason, "The primary was not fenced");
+    primary.saveWrites(scenario.holder, 1);
+  }
+
+  private void assertLosslessWithoutHistory() throws CorruptObjectException {
+    Report report = scenario.expectPromotion(/* hasPrimary= */ true, WITHOUT_HISTORY);
+    assertLossless(report);
+    assertThat(report.isHistoryDiscarded()).isTrue();
+    assertThat(scenario.readStandbyManifest(KEY).getStartTime()).isEqualTo(report.cutTime());
+    assertThat(scenario.standby.getObjects().keySet())
+        .noneMatch(name -> name.contains(ObjectNames.HISTORY_PREFIX) && !name.endsWith("manifest"));
+  }
+
+  private void assertLossless(Report report) {
+    assertThat(report.origin().getIsLossy()).isFalse();
+    assertThat(scenario.readStandbyVersion(KEY))
+        .as("rule 56: the standby's version")
+        .isEqualTo(primary.audit.getSavedVersion(KEY));
+  }
+
+  private static boolean hasRecords(String name) {
+    Interval interval = HistoryNames.parseIntervalName(name);
+    return interval == null
+        ? name.startsWith(ObjectNames.HISTORY_PREFIX) && !name.endsWith("/manifest")
+        : interval.getSectionLengthsCount() > 0;
+  }
+
+  private static boolean isEndMarker(String name, long logId) {
+    Interval interval = HistoryNames.parseIntervalName(name);
+    return interval != null
+        && interval.getLogId() == logId
+        && interval.getKind() == Interval.Kind.KIND_END;
+  }
+}
