@@ -35,7 +35,7 @@ final class Replication {
   final Scheduler scheduler;
   final ReplicationSettings settings;
 
-  // Shipping and applying have separate accounts, so that a stall of one cannot stop the other.
+  // These have separate budgets, since a copy keeps its window's memory until the cut advances.
   final ArchiveMemory shippingMemory;
   final ArchiveMemory applyingMemory;
 
@@ -63,13 +63,8 @@ final class Replication {
     this.primaryStore = primaryStore;
     this.settings = settings;
     this.onFailure = onFailure;
-    var budget = new MemoryBudget(settings.heapBytes() / 2);
-    shippingMemory =
-        new ArchiveMemory(
-            budget.getAccount("shipping", MemoryBudget.Priority.LOAD), this.scheduler);
-    applyingMemory =
-        new ArchiveMemory(
-            budget.getAccount("applying", MemoryBudget.Priority.LOAD), this.scheduler);
+    shippingMemory = createMemory("shipping");
+    applyingMemory = createMemory("applying");
     StoreClient standby = createStandbyClient();
     progress =
         new Register<>(
@@ -80,6 +75,12 @@ final class Replication {
             Progress.INITIAL);
     standbyCluster = Register.ofCluster(standby);
     primaryCluster = primaryStore == null ? null : Register.ofCluster(createPrimaryClient());
+  }
+
+  /** The account can hold half of its budget's work limit, and one oversized item. */
+  private ArchiveMemory createMemory(String name) {
+    var budget = new MemoryBudget(settings.heapBytes() / 2);
+    return new ArchiveMemory(budget.getAccount(name, MemoryBudget.Priority.LOAD), scheduler);
   }
 
   private StoreClient createClient(ObjectStore store) {

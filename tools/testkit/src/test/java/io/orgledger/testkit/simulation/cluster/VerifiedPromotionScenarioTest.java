@@ -78,6 +78,8 @@ class VerifiedPromotionScenarioTest {
             .findFirst()
             .orElseThrow();
     scenario.isUnlisted = deletedName::equals;
+    // This commit drops the archived records from the root.
+    primary.saveWrites(scenario.holder, 1);
 
     assertRefusedBeforeFence("lacks an interval object");
   }
@@ -221,9 +223,8 @@ class VerifiedPromotionScenarioTest {
   @Test
   void expiresNoRecordBeforeRetentionIsKnown() throws CorruptObjectException {
     world.runFor(Duration.ofMinutes(3));
-    // Only the interval objects of a running replica have the retention.
-    scenario.holder.drain(Scenario.TIMEOUT);
-    world.runFor(SHIPPING_TIME);
+    // Only the interval objects of a member have the retention.
+    scenario.isUnlisted = name -> name.startsWith(ObjectNames.MEMBER_PREFIX);
 
     RunningReplicator running = scenario.startReplicator(SHORT_APPLY_INTERVAL);
     world.runFor(SHIPPING_TIME);
