@@ -149,6 +149,25 @@ class HistoryCommandsTest {
     }
   }
 
+  @Test
+  void restorePlanBeyondTheMemoryLimitIsCompleteOrRefused() throws Exception {
+    String largeValue = "'" + "x".repeat(1 << 20) + "'";
+    for (String value : List.of(largeValue, "1")) {
+      for (int first = 0; first < 21; first += 3) {
+        putEntries(value.length() + "-" + first, first, 3, value);
+      }
+    }
+
+    try (var history =
+        new DirectHistoryReader(
+            () -> StoreWorkers.open(deployment.getLocation(), DirectHistoryReader.SETTINGS, false),
+            /* maxReadBytes= */ 10_000)) {
+      assertThat(history.planRestore("acme", PastPoint.ofVersion(11)).join().entries()).hasSize(9);
+      assertThatThrownBy(() -> history.planRestore("acme", PastPoint.ofVersion(7)).join())
+          .hasMessageContaining("have changed since that point exceed");
+    }
+  }
+
   private List<String> exportChanges(String name, String... flags) throws IOException {
     Path file = directory.resolve(name);
     List<String> arguments = new ArrayList<>(List.of("export", "--format=changes", "--json"));

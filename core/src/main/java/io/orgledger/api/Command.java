@@ -34,6 +34,7 @@ public final class Command<I, R> extends Operation<I, R> {
   private final boolean adminOnly;
   private final List<String> aliases;
   private final boolean catchUpLimited;
+  private final boolean irreversible;
   private final @Nullable Namespace namespace;
 
   private Command(
@@ -46,6 +47,7 @@ public final class Command<I, R> extends Operation<I, R> {
       boolean adminOnly,
       List<String> aliases,
       boolean catchUpLimited,
+      boolean irreversible,
       @Nullable Namespace namespace) {
     super(name, version, inputCodec, resultCodec);
     this.function = function;
@@ -53,6 +55,7 @@ public final class Command<I, R> extends Operation<I, R> {
     this.adminOnly = adminOnly;
     this.aliases = aliases;
     this.catchUpLimited = catchUpLimited;
+    this.irreversible = irreversible;
     this.namespace = namespace;
   }
 
@@ -68,7 +71,17 @@ public final class Command<I, R> extends Operation<I, R> {
       Codec<R> resultCodec,
       BiFunction<Transaction, I, R> function) {
     return new Command<>(
-        name, version, inputCodec, resultCodec, function, null, false, List.of(), false, null);
+        name,
+        version,
+        inputCodec,
+        resultCodec,
+        function,
+        null,
+        false,
+        List.of(),
+        false,
+        false,
+        null);
   }
 
   /**
@@ -78,7 +91,7 @@ public final class Command<I, R> extends Operation<I, R> {
    * also on the holder's protocol thread. It must return the same value in every process.
    */
   public Command<I, R> withRequestHash(ToLongFunction<I> hasher) {
-    return copyWith(hasher, adminOnly, aliases, catchUpLimited);
+    return copyWith(hasher, adminOnly, aliases, catchUpLimited, irreversible);
   }
 
   /**
@@ -86,7 +99,7 @@ public final class Command<I, R> extends Operation<I, R> {
    * {@link Replica} can submit it, and timers can run it.
    */
   public Command<I, R> asAdminOnly() {
-    return copyWith(requestHasher, true, aliases, catchUpLimited);
+    return copyWith(requestHasher, true, aliases, catchUpLimited, irreversible);
   }
 
   /**
@@ -95,7 +108,15 @@ public final class Command<I, R> extends Operation<I, R> {
    * A timer that is due by the store's clock too is not limited.
    */
   public Command<I, R> withCatchUpLimit() {
-    return copyWith(requestHasher, adminOnly, aliases, true);
+    return copyWith(requestHasher, adminOnly, aliases, true, irreversible);
+  }
+
+  /**
+   * Returns a copy whose retries are duplicates also after a {@linkplain Transaction#applyRestore
+   * restore} to an earlier version. Use it if the restoring command keeps this command's effect.
+   */
+  public Command<I, R> asIrreversible() {
+    return copyWith(requestHasher, adminOnly, aliases, catchUpLimited, true);
   }
 
   /**
@@ -120,14 +141,16 @@ public final class Command<I, R> extends Operation<I, R> {
         requestHasher,
         adminOnly,
         Stream.concat(aliases.stream(), Stream.of(formerName)).toList(),
-        catchUpLimited);
+        catchUpLimited,
+        irreversible);
   }
 
   private Command<I, R> copyWith(
       @Nullable ToLongFunction<I> hasher,
       boolean newAdminOnly,
       List<String> newAliases,
-      boolean newCatchUpLimited) {
+      boolean newCatchUpLimited,
+      boolean newIrreversible) {
     return new Command<>(
         getName(),
         getVersion(),
@@ -138,6 +161,7 @@ public final class Command<I, R> extends Operation<I, R> {
         newAdminOnly,
         newAliases,
         newCatchUpLimited,
+        newIrreversible,
         namespace);
   }
 
@@ -158,6 +182,7 @@ public final class Command<I, R> extends Operation<I, R> {
         adminOnly,
         aliases,
         catchUpLimited,
+        irreversible,
         newNamespace);
   }
 
@@ -174,6 +199,11 @@ public final class Command<I, R> extends Operation<I, R> {
   /** Returns whether this is a result of {@link #withCatchUpLimit}. */
   public boolean hasCatchUpLimit() {
     return catchUpLimited;
+  }
+
+  /** Returns whether this is a result of {@link #asIrreversible}. */
+  public boolean isIrreversible() {
+    return irreversible;
   }
 
   /**

@@ -67,8 +67,9 @@ public interface Transaction extends StateView {
 
   /**
    * Returns the entries and timers of all namespaces to the past state of a {@link RestorePlan},
-   * and returns the changed entries. The request ids of the writes since then count as unused. The
-   * outbox and the pause stay as they are, and timers that have fired since then fire again.
+   * and returns the changed entries. The request ids of the writes since then count as unused,
+   * except those of rejections and of {@linkplain Command#asIrreversible irreversible} commands.
+   * The outbox and the pause stay as they are, and timers that have fired since then fire again.
    *
    * @throws RejectedException with {@link ErrorCodes#STALE_PLAN} if the key has had a write since
    *     the plan. The holder then refuses the key's other commands for up to 10 s, so that the next

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The writes of a key whose effects {@linkplain Transaction#applyRestore restores} have removed.
- * Their request ids count as unused.
+ * Their request ids count as unused, with the exceptions that are listed there.
  *
  * @param ranges in ascending order; the last one starts after the latest restore's target
  */

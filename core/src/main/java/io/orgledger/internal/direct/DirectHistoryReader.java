@@ -94,16 +94,18 @@ public final class DirectHistoryReader implements HistoryReader {
     return readPast(
         key,
         point,
+        maxReadBytes,
         (current, past, round) -> DirectStoreReader.runQuery(query, input, past, round));
   }
 
   @Override
   public CompletableFuture<RestorePlan> planRestore(String key, PastPoint point) {
-    return readPast(key, point, Restores::planRestore);
+    return readPast(
+        key, point, Math.max(maxReadBytes, Restores.MAX_PAST_BYTES), Restores::planRestore);
   }
 
   private <T> CompletableFuture<T> readPast(
-      String key, PastPoint point, PastRead.Reader<T> reader) {
+      String key, PastPoint point, long maxBytes, PastRead.Reader<T> reader) {
     return submitKeyRead(
         key,
         operation ->
@@ -114,8 +116,7 @@ public final class DirectHistoryReader implements HistoryReader {
                     loadKey(
                         operation,
                         key,
-                        new PastRead<>(operation, key, point, maxReadBytes, cache, reader)
-                            ::readKey)));
+                        new PastRead<>(operation, key, point, maxBytes, cache, reader)::readKey)));
   }
 
   /** Refuses an expired {@code time} for every key, also for one whose records would suffice. */

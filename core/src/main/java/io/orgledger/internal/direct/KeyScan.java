@@ -185,7 +185,7 @@ final class KeyScan {
     operation.runCallback(
         () -> {
           batch.requests().stream()
-              .filter(request -> !undone.containsVersion(request.version()))
+              .filter(request -> request.rejected() || !undone.containsVersion(request.version()))
               .map(mapper)
               .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED)));
           if (batch.nextCursor().isEmpty()) {

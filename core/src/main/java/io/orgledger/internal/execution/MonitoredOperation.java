@@ -81,6 +81,10 @@ final class MonitoredOperation<V extends StateReader> {
         .anyMatch(name -> interceptor.quarantine().checkRun(key, name, /* input= */ null) != null);
   }
 
+  boolean isIrreversible() {
+    return operation instanceof Command<?, ?> command && command.isIrreversible();
+  }
+
   boolean isReserved() {
     return operation.isReserved();
   }

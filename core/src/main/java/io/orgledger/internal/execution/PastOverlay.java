@@ -51,6 +51,12 @@ final class PastOverlay extends EntryOverlay {
     return value == PastValues.ABSENT ? null : value;
   }
 
+  /** Returns every name that a later write has changed, which reads the range of all names. */
+  List<String> listChangedNames() {
+    requireRange("", null);
+    return List.copyOf(past.values.keySet());
+  }
+
   private void requireRange(String from, @Nullable String to) {
     if (!past.coversRange(from, to) && !PastValues.containsRange(missingRanges, from, to)) {
       missingRanges.add(new NameRange(from, to));

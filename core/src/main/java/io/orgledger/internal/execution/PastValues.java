@@ -23,7 +23,7 @@ public final class PastValues {
   static final ByteString ABSENT = ByteString.copyFromUtf8("absent");
 
   /** The objects of an entry, besides the bytes of its name and value. */
-  private static final int ENTRY_HEAP_BYTES = 140;
+  static final int ENTRY_HEAP_BYTES = 140;
 
   final NavigableMap<String, ByteString> values = new TreeMap<>(EntryNames.ORDER);
 

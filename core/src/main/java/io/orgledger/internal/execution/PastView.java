@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class PastView extends StateReader {
   private final PastOverlay pastOverlay;
   private final long version;
-  final PastValues past;
+  private final PastValues past;
 
   /** {@code past} must have all writes up to the version of {@code state}. */
   public PastView(String key, KeyState state, PagePins pins, long nowMillis, PastValues past) {
@@ -30,6 +30,11 @@ public final class PastView extends StateReader {
   @Override
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the stored names that the writes since this version have changed. */
+  List<String> listChangedNames() {
+    return pastOverlay.listChangedNames();
   }
 
   /** Returns the stored names that this run has read, and that the past values omit. */

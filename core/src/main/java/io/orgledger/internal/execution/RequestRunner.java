@@ -168,7 +168,7 @@ final class RequestRunner {
   }
 
   /** Skips the ids of undone writes. A new id needs no read of their ranges. */
-  private static RequestLookup findRequest(
+  private RequestLookup findRequest(
       KeyState state, Request request, long nowMillis, PagePins pins) {
     RequestLookup lookup = state.findRequest(request, nowMillis, pins);
     // A restore leaves the outbox as it is, and so the reports of its attempts.
@@ -178,9 +178,14 @@ final class RequestRunner {
       return lookup;
     }
     ByteString ranges = state.get(StoredNames.UNDONE_VERSIONS, pins);
-    return ranges == null
+    return ranges == null || (lookup instanceof RequestLookup.Duplicate && isIrreversible(request))
         ? lookup
         : state.findRequest(request, nowMillis, pins, UndoneRanges.decodePredicate(ranges));
+  }
+
+  private boolean isIrreversible(Request request) {
+    var command = commands.find(request.getOperation(), request.getOperationVersion());
+    return command != null && command.isIrreversible();
   }
 
   private boolean wasInWindowBeforeJump(KeyState state, Request request, PagePins pins) {
@@ -200,7 +205,7 @@ final class RequestRunner {
     return hashes;
   }
 
-  private static RequestLookup findWithHash(
+  private RequestLookup findWithHash(
       KeyState state, Request request, long hash, long nowMillis, PagePins pins) {
     return findRequest(state, request.toBuilder().setRequestHash(hash).build(), nowMillis, pins);
   }

@@ -29,6 +29,10 @@ public final class Restores {
   /** Bounds the run of the command, in which each entry pins its page. */
   private static final int MAX_ITEM_COUNT = 50_000;
 
+  /** The {@linkplain PastValues#getHeapBytes heap} of the past values of the largest plan. */
+  public static final long MAX_PAST_BYTES =
+      Limits.MAX_INPUT_BYTES + (long) MAX_ITEM_COUNT * PastValues.ENTRY_HEAP_BYTES;
+
   private Restores() {}
 
   /** Compares two views of one key. May miss a page. */
@@ -36,7 +40,7 @@ public final class Restores {
     MessageTable.checkRestore(current, past.getVersion());
     Set<String> names = new LinkedHashSet<>();
     Set<String> timerIds = new LinkedHashSet<>();
-    List<String> storedNames = List.copyOf(past.past.values.keySet());
+    List<String> storedNames = past.listChangedNames();
     current.overlay.prefetch(storedNames);
     for (String storedName : storedNames) {
       String name = StoredNames.findQualifiedName(storedName);

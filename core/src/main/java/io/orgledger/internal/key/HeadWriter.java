@@ -130,7 +130,7 @@ public final class HeadWriter {
     private boolean isIndependentOfNextRound(Response duplicate) {
       return outcomes.isEmpty()
           && duplicate.getRound() < next.getRound()
-          && !OutcomeCommitter.hasErasableContent(duplicate);
+          && !OutcomeCommitter.needsConfirmation(duplicate);
     }
 
     private boolean fitsHead(long writeBytes) {

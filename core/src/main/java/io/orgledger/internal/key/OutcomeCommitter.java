@@ -69,7 +69,7 @@ final class OutcomeCommitter {
     } else if (status == Status.STATUS_SAVED) {
       log.appendWrite(listing, answer);
       onWrite.accept(held, nowNanos);
-    } else if (status == Status.STATUS_DUPLICATE && !hasErasableContent(response)) {
+    } else if (status == Status.STATUS_DUPLICATE && !needsConfirmation(response)) {
       // Whether the first answer is erased depends on a later write.
       long erasedVersion = requireNonNull(listing.getState()).getErasure().getVersion();
       listing.runAfterSave(Math.max(response.getVersion(), erasedVersion), answer);
@@ -96,9 +96,15 @@ final class OutcomeCommitter {
         : response.toBuilder().setCausalTime(listing.getChangeTime()).build();
   }
 
-  /** Such a duplicate is confirmed like a read, since a later holder may have erased the key. */
-  static boolean hasErasableContent(Response duplicate) {
-    return !duplicate.getResult().isEmpty() || duplicate.getRejected();
+  /**
+   * Returns whether {@code duplicate} is confirmed like a read, since a later holder may have
+   * undone the write or erased its result. A resend of the saved submission is concurrent with any
+   * restore that has undone it.
+   */
+  static boolean needsConfirmation(Response duplicate) {
+    return !duplicate.getSameSubmission()
+        || !duplicate.getResult().isEmpty()
+        || duplicate.getRejected();
   }
 
   /** Starts the store request of rule 7 for a read that must first load pages. */

@@ -79,10 +79,10 @@ public final class IdBuffer {
     IdRecords.Match match = null;
     for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
       int index = (slots[slot] & mask) - 1;
-      if (((slots[slot] ^ hash) & ~mask) == 0
-          && records.hasId(index, idHigh, idLow)
-          && !isUndone.test(records.getVersion(index))) {
-        match = IdMatcher.selectMatch(request, match, records.get(index));
+      if (((slots[slot] ^ hash) & ~mask) == 0 && records.hasId(index, idHigh, idLow)) {
+        match =
+            IdMatcher.selectMatch(
+                request, match, IdMatcher.filterUndone(request, records.get(index), isUndone));
       }
     }
     return match;

@@ -4,6 +4,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.page.IdRecords;
 import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.proto.Request;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,21 @@ final class IdMatcher {
     return order > 0 || (order == 0 && first.request().version() > second.request().version())
         ? first
         : second;
+  }
+
+  /**
+   * Returns {@code match}, or null if a restore has freed its id for {@code request}. An undone
+   * record still answers a delayed copy of its own submission. A rejection has no effect to undo,
+   * and has promised that no attempt is ever applied.
+   */
+  static IdRecords.@Nullable Match filterUndone(
+      Request request, IdRecords.Match match, LongPredicate isUndone) {
+    StoredRequest stored = match.request();
+    return isUndone.test(stored.version())
+            && !stored.rejected()
+            && !hasSameSubmission(request, stored)
+        ? null
+        : match;
   }
 
   /** Returns whether no older record can be a better match. */

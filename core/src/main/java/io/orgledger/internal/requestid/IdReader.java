@@ -32,7 +32,7 @@ public final class IdReader {
    */
   private long erasedVersion;
 
-  /** Lookups skip the records whose versions match. */
+  /** Matches the versions that {@link IdMatcher#filterUndone} takes for undone. */
   private final LongPredicate isUndone;
 
   public IdReader(String key, PageStore pages, IdBuffer buffer) {
@@ -199,9 +199,10 @@ public final class IdReader {
       for (int index = candidate - filter.getBlockStart(block);
           index < records.getCount();
           index++) {
-        if (records.hasId(index, request.getIdHigh(), request.getIdLow())
-            && !isUndone.test(records.getVersion(index))) {
-          match = IdMatcher.selectMatch(request, match, records.get(index));
+        if (records.hasId(index, request.getIdHigh(), request.getIdLow())) {
+          match =
+              IdMatcher.selectMatch(
+                  request, match, IdMatcher.filterUndone(request, records.get(index), isUndone));
         }
       }
       candidate = filter.findCandidate(sortKey, filter.getBlockStart(block + 1));

@@ -2,7 +2,6 @@ package io.orgledger.internal.routing;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ForwardResponse;
 import io.orgledger.internal.proto.Response;
@@ -76,12 +75,9 @@ final class CallResponder {
     if (call.forwardId != 0) {
       forwardedCalls.removeCall(call);
     }
-    // A conflict is permanent. Any other refusal says nothing about the unresolved attempts.
+    // A refusal says nothing about the unresolved attempts. A restore can end even a conflict.
     boolean uncertain =
-        isRefusal(response.getStatus())
-            && call.unresolvedCount > 0
-            && call.isWrite()
-            && !response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
+        isRefusal(response.getStatus()) && call.unresolvedCount > 0 && call.isWrite();
     sendAnswer(call, uncertain ? ErrorResponses.toUnknown(response) : response, retry);
   }
 

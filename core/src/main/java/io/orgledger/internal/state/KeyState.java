@@ -190,7 +190,9 @@ public interface KeyState {
   /** Classifies the id of the write {@code request} at wall time {@code nowMillis}. */
   RequestLookup findRequest(Request request, long nowMillis, PagePins pins);
 
-  /** Like the above, as if the writes whose versions match {@code isUndone} had saved no id. */
+  /**
+   * Like the above, without the ids that are free because their versions match {@code isUndone}.
+   */
   RequestLookup findRequest(Request request, long nowMillis, PagePins pins, LongPredicate isUndone);
 
   /**
