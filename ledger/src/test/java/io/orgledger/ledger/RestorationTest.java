@@ -36,6 +36,7 @@ import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
+import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
@@ -65,6 +66,7 @@ class RestorationTest {
   private final Instant day = Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
 
   private final List<Webhook> collections = new CopyOnWriteArrayList<>();
+  private volatile CollectionResult collectionResult = CollectionResult.COLLECTION_RESULT_PAID;
   private final InMemoryCluster cluster =
       InMemoryCluster.start(
           Ledger.newApplication(
@@ -74,9 +76,7 @@ class RestorationTest {
                     Outbox.Delivery<Webhook> delivery) {
                   collections.add(delivery.message());
                   return CompletableFuture.completedStage(
-                      CollectionAnswer.newBuilder()
-                          .setResult(CollectionResult.COLLECTION_RESULT_PAID)
-                          .build());
+                      CollectionAnswer.newBuilder().setResult(collectionResult).build());
                 }
 
                 @Override
@@ -323,6 +323,143 @@ class RestorationTest {
 
     assertThat(listInvoices()).extracting(Invoice::getTotal).containsExactly(4905L);
     assertThat(collections).hasSize(1);
+  }
+
+  private JobDefinition.Builder createSetupJob(Instant runTime) {
+    return JobDefinition.newBuilder()
+        .setId("setup")
+        .setRunAtMillis(runTime.toEpochMilli())
+        .setInvoice(
+            InvoiceRequest.newBuilder()
+                .setCurrency("USD")
+                .setCollect(true)
+                .addLines(InvoiceLine.newBuilder().setAmount(4900)));
+  }
+
+  private Job readSetupJob() {
+    return runQuery(Jobs.GET, "setup").requireValue();
+  }
+
+  @Test
+  void invoiceThatWasPaidWithoutCollectionIsKept() {
+    sendEvent("e1", 5);
+    runCommand(Invoices.CREATE, createRequest("i1", false).build());
+    runCommand(Invoices.PAY, "i1");
+    List<Invoice> invoices = listInvoices();
+
+    for (long version : new long[] {2, 1}) {
+      assertThat(restoreVersion(version).keptInvoices()).isEqualTo(invoices);
+      assertThat(listInvoices()).isEqualTo(invoices);
+      assertThat(readUsage()).containsExactly(5L, 0L);
+    }
+  }
+
+  @Test
+  void voidIsUndoneUnlessAKeptInvoiceMayReplaceIt() {
+    sendEvent("e1", 5);
+    runCommand(Invoices.CREATE, createRequest("replaced", false).build());
+    runCommand(Invoices.CREATE, createRequest("other", false).build());
+    runCommand(Invoices.VOID, "replaced");
+    runCommand(Invoices.CREATE, createRequest("replacement", true).build());
+    waitUntilPaid();
+    runCommand(Invoices.VOID, "other");
+
+    restoreVersion(3);
+
+    assertThat(listInvoices())
+        .extracting(Invoice::getStatus)
+        .containsExactly(
+            Invoice.Status.STATUS_PAID, Invoice.Status.STATUS_OPEN, Invoice.Status.STATUS_VOID);
+    assertThat(readUsage()).containsExactly(5L, 0L);
+  }
+
+  @Test
+  void resentCollectStartsNoSecondCollection() {
+    collectionResult = CollectionResult.COLLECTION_RESULT_DECLINED;
+    sendEvent("e1", 5);
+    runCommand(Invoices.CREATE, createRequest("i1", false).build());
+    Write<Invoice> collect = Write.of(ORG, RequestId.of("collect"), Invoices.COLLECT, "i1");
+    submitWrite(collect);
+    waitUntil(() -> listInvoices().get(0).getStatus() == Invoice.Status.STATUS_OPEN);
+
+    restoreVersion(2);
+
+    assertThat(submitWrite(collect).status()).isEqualTo(WriteResult.Status.DUPLICATE);
+    assertThat(listInvoices().get(0).getCollectionCount()).isOne();
+  }
+
+  /** With a late event, the line of the kept invoice spans the period of the removed one. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void removedInvoiceGetsItsUsageAgain(long lateQuantity) {
+    for (int hour = 0; hour < 60; hour += 4) {
+      Instant time = day.plus(hour, ChronoUnit.HOURS);
+      submitWrite(Usage.newWrite(ORG, "e" + hour, UsageEvent.of("api", hour < 10 ? 100 : 1, time)));
+    }
+    long version = readVersion();
+    InvoiceRequest first =
+        createRequest("i1", false)
+            .setUsageBeforeMillis(day.plus(10, ChronoUnit.HOURS).toEpochMilli())
+            .build();
+    runCommand(Invoices.CREATE, first);
+    if (lateQuantity != 0) {
+      sendEvent("late", lateQuantity);
+    }
+    runCommand(
+        Invoices.CREATE,
+        createRequest("i2", true)
+            .setUsageBeforeMillis(day.plus(30, ChronoUnit.HOURS).toEpochMilli())
+            .build());
+    waitUntilPaid();
+
+    restoreVersion(version);
+
+    assertThat(runCommand(Invoices.CREATE, first).getTotal()).isEqualTo(300);
+    assertThat(readUsage()).containsExactly(312L, 7 - lateQuantity);
+  }
+
+  /** The second restore finds the job unchanged. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void runThatAnUndoneEditHasMovedNeedsConfirmation(int restoreCount) {
+    runCommand(Organizations.PAUSE, Empty.INSTANCE);
+    runCommand(Jobs.PUT, createSetupJob(day.plus(4, ChronoUnit.DAYS)).build());
+    runCommand(Jobs.PUT, createSetupJob(day).build());
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntilPaid();
+
+    for (int index = 0; index < restoreCount; index++) {
+      restoreVersion(2);
+    }
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    cluster.advanceClock(Duration.ofDays(1));
+    waitUntil(() -> readSetupJob().getFailureCount() + readSetupJob().getRunCount() > 0);
+
+    assertThat(readSetupJob().getLastError()).contains("confirmation_required", "invoice number 1");
+    assertThat(listInvoices()).hasSize(1);
+  }
+
+  @Test
+  void undoneRunOfLargeJobPausesAndIsReported() {
+    JobDefinition.Builder job = createSetupJob(day);
+    job.getInvoiceBuilder().getLinesBuilder(0).setDescription("x".repeat(600));
+    long version = submitWrite(Write.of(ORG, RequestId.random(), Jobs.PUT, job.build())).version();
+    waitUntilPaid();
+
+    Restoration restoration = restoreVersion(version);
+
+    assertThat(restoration.isPaused()).isTrue();
+    List<Difference> differences = new ArrayList<>(List.of(restoration.difference()));
+    history
+        .scanChanges(
+            ORG,
+            ChangeRange.ofVersionsAfter(restoration.position().version() - 1),
+            change -> differences.add(Difference.ofEntries(change.listEntries())))
+        .join();
+    assertThat(differences)
+        .flatExtracting(Difference::jobs)
+        .extracting(item -> item.before().getRunCount() + " to " + item.after().getRunCount())
+        .containsExactly("1 to 0", "1 to 0");
   }
 
   @Test

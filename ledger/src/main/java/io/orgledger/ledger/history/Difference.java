@@ -62,16 +62,27 @@ public record Difference(
         }
       }
       case EntryNames.JOB_PREFIX -> jobs.add(decodeItem(suffix, change, Jobs::decodeJob));
-      case EntryNames.JOB_PROGRESS_PREFIX -> {
-        // It sorts after its job, whose state it replaces. Its removal restores that state.
-        if (change.newValue() != null) {
-          jobs.removeIf(job -> job.name.equals(suffix));
-          jobs.add(decodeItem(suffix, change, Jobs::decodeJob));
-        }
-      }
+      case EntryNames.JOB_PROGRESS_PREFIX ->
+          addProgress(decodeItem(suffix, change, Jobs::decodeJob));
       case EntryNames.APPLICATION_PREFIX ->
           entries.add(decodeItem(suffix, change, Codecs.APPLICATION_ENTRY::decode));
       default -> {}
+    }
+  }
+
+  /** A progress entry sorts after its job's entry, whose state it replaces while it exists. */
+  private void addProgress(Item<Job> progress) {
+    Item<Job> stored =
+        jobs.stream().filter(job -> job.name.equals(progress.name)).findAny().orElse(null);
+    if (stored != null) {
+      jobs.set(
+          jobs.indexOf(stored),
+          new Item<>(
+              stored.name,
+              progress.before != null ? progress.before : stored.before,
+              progress.after != null ? progress.after : stored.after));
+    } else if (progress.after != null) {
+      jobs.add(progress);
     }
   }
 

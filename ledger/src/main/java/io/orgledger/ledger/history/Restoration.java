@@ -1,17 +1,21 @@
 package io.orgledger.ledger.history;
 
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.storage.LedgerOperations.newCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
+import io.orgledger.api.EntryChange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.KeyVersion;
 import io.orgledger.api.PastPoint;
+import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.RestorePlan;
+import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
@@ -19,14 +23,15 @@ import io.orgledger.ledger.invoice.CollectedInvoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.IdempotencyKeys;
-import java.util.Comparator;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The return of an organization to a past state, as one new write. The invoice counter, pending
- * webhooks and {@linkplain CollectedInvoices collected invoices} stay as they are.
+ * webhooks and {@linkplain CollectedInvoices paid or collected invoices} stay as they are.
  *
  * @param position that of the restore's write; in a dry run, that of the current state
  * @param targetVersion the version of the past state
@@ -64,7 +69,7 @@ public record Restoration(
       HistoryReader history, String org, PastPoint point) {
     return history
         .planRestore(org, PastStates.addAbsenceRule(point))
-        .thenApply(plan -> describePlan(plan, plan.current(), false));
+        .thenCompose(plan -> describePlan(history, org, plan));
   }
 
   /**
@@ -82,65 +87,137 @@ public record Restoration(
     return history
         .planRestore(org, point)
         .thenCompose(
-            plan -> {
-              if (plan.targetVersion() == plan.current().version()) {
-                return CompletableFuture.completedFuture(describePlan(plan, plan.current(), false));
-              }
-              RequestId id =
-                  IdempotencyKeys.toRequestId(
-                      "restore-" + plan.current().version() + "-to-" + plan.targetVersion());
-              return submitter
-                  .submitWrite(Write.of(org, id, COMMAND, plan.content()))
-                  .thenCompose(
-                      result ->
-                          result.errorCode().equals(ErrorCodes.STALE_PLAN)
-                                  && attemptNumber < MAX_ATTEMPT_COUNT
-                              ? attemptRestore(history, submitter, org, point, attemptNumber + 1)
-                              : CompletableFuture.completedFuture(describeResult(plan, result)));
-            });
+            plan ->
+                describePlan(history, org, plan)
+                    .thenCompose(
+                        preview ->
+                            preview.undoneCount == 0
+                                ? CompletableFuture.completedFuture(preview)
+                                : submitPlan(submitter, org, plan)
+                                    .thenCompose(
+                                        result ->
+                                            result.errorCode().equals(ErrorCodes.STALE_PLAN)
+                                                    && attemptNumber < MAX_ATTEMPT_COUNT
+                                                ? attemptRestore(
+                                                    history,
+                                                    submitter,
+                                                    org,
+                                                    point,
+                                                    attemptNumber + 1)
+                                                : CompletableFuture.completedFuture(
+                                                    addResult(preview, result)))));
   }
 
-  private static Restoration describeResult(RestorePlan plan, WriteResult<Long> result) {
+  private static CompletableFuture<WriteResult<Long>> submitPlan(
+      Submitter submitter, String org, RestorePlan plan) {
+    RequestId id =
+        IdempotencyKeys.toRequestId(
+            "restore-" + plan.current().version() + "-to-" + plan.targetVersion());
+    return submitter.submitWrite(Write.of(org, id, COMMAND, plan.content()));
+  }
+
+  private static Restoration addResult(Restoration preview, WriteResult<Long> result) {
     if (!result.isSaved()) {
       throw new RejectedException(
           result.status() == WriteResult.Status.UNKNOWN ? ErrorCodes.UNKNOWN : result.errorCode(),
           result.errorMessage());
     }
-    return describePlan(
-        plan, new KeyVersion(result.round(), result.version()), result.requireValue() != 0);
+    return new Restoration(
+        new KeyVersion(result.round(), result.version()),
+        preview.targetVersion,
+        preview.undoneCount,
+        preview.difference,
+        preview.keptInvoices,
+        result.requireValue() != 0);
   }
 
-  private static Restoration describePlan(RestorePlan plan, KeyVersion position, boolean isPaused) {
-    Difference difference = Difference.ofEntries(plan.entries());
-    List<Difference.Item<Invoice>> kept = listKeptInvoices(difference);
-    difference.invoices().removeAll(new HashSet<>(kept));
+  private static CompletableFuture<Restoration> describePlan(
+      HistoryReader history, String org, RestorePlan plan) {
+    if (listUnchangedJobEntries(plan.entries()).isEmpty()) {
+      return CompletableFuture.completedFuture(describeChanges(plan, plan.entries()));
+    }
+    return PastStates.readState(
+            history,
+            org,
+            PastPoint.ofVersion(plan.current().version()),
+            view -> describeChanges(plan, addJobEntries(view, plan.entries())))
+        .thenApply(QueryResult::requireValue);
+  }
+
+  private static Restoration describeChanges(RestorePlan plan, List<EntryChange> changes) {
+    Difference difference = Difference.ofEntries(changes);
+    List<Invoice> kept = selectInvoices(difference).listKeptInvoices();
+    Set<Long> keptNumbers = kept.stream().map(Invoice::getNumber).collect(Collectors.toSet());
+    difference
+        .invoices()
+        .removeIf(item -> item.before() != null && keptNumbers.contains(item.before().getNumber()));
     return new Restoration(
-        position,
+        plan.current(),
         plan.targetVersion(),
         plan.current().version() - plan.targetVersion(),
         difference,
-        kept.stream().map(item -> requireNonNull(item.before())).toList(),
-        isPaused);
+        kept,
+        /* isPaused= */ false);
   }
 
-  private static List<Difference.Item<Invoice>> listKeptInvoices(Difference difference) {
-    return difference.invoices().stream()
-        .filter(item -> CollectedInvoices.isKept(item.before(), item.after()))
-        .sorted(Comparator.comparingLong(item -> requireNonNull(item.before()).getNumber()))
+  private static CollectedInvoices selectInvoices(Difference difference) {
+    return new CollectedInvoices(
+        difference.invoices().stream()
+            .filter(item -> item.before() != null)
+            .map(item -> new CollectedInvoices.Change(requireNonNull(item.before()), item.after()))
+            .toList());
+  }
+
+  private static List<String> listEditedJobIds(Difference difference) {
+    return difference.jobs().stream()
+        .filter(
+            job ->
+                job.before() == null
+                    || job.after() == null
+                    || job.before().getUpdatedAtMillis() != job.after().getUpdatedAtMillis())
+        .map(Difference.Item::name)
         .toList();
+  }
+
+  /** Returns the entry names of the jobs of which {@code changes} has only the progress. */
+  private static List<String> listUnchangedJobEntries(List<EntryChange> changes) {
+    Set<String> names = changes.stream().map(EntryChange::name).collect(Collectors.toSet());
+    String prefix = NAMESPACE.qualifyName(EntryNames.JOB_PROGRESS_PREFIX);
+    return changes.stream()
+        .filter(change -> change.name().startsWith(prefix))
+        .map(change -> EntryNames.ofJob(change.name().substring(prefix.length())))
+        .filter(name -> !names.contains(NAMESPACE.qualifyName(name)))
+        .toList();
+  }
+
+  /** Adds those entries, which have the state of a job on the side that lacks its progress. */
+  private static List<EntryChange> addJobEntries(StateView view, List<EntryChange> changes) {
+    List<String> names = listUnchangedJobEntries(changes);
+    view.prefetch(names);
+    List<EntryChange> completed = new ArrayList<>();
+    for (String name : names) {
+      byte[] value = view.get(name);
+      completed.add(
+          new EntryChange(NAMESPACE.qualifyName(name), value, value, /* isOldValueKnown= */ true));
+    }
+    completed.addAll(changes);
+    return completed;
   }
 
   private static long applyPlan(Transaction transaction, byte[] planContent) {
     List<Long> counters = KEPT_COUNTERS.stream().map(transaction::getLong).toList();
-    Difference difference = Difference.ofEntries(transaction.applyRestore(planContent));
+    List<EntryChange> changes = transaction.applyRestore(planContent);
+    Difference difference = Difference.ofEntries(addJobEntries(transaction, changes));
     for (int index = 0; index < counters.size(); index++) {
       if (transaction.getLong(KEPT_COUNTERS.get(index)) != counters.get(index)) {
         transaction.put(KEPT_COUNTERS.get(index), Codec.LONG, counters.get(index));
       }
     }
-    for (Difference.Item<Invoice> item : listKeptInvoices(difference)) {
-      CollectedInvoices.keepInvoice(transaction, requireNonNull(item.before()), item.after());
+    // The change record needs them too.
+    for (String name : listUnchangedJobEntries(changes)) {
+      transaction.put(name, requireNonNull(transaction.get(name)));
     }
+    selectInvoices(difference).keepInvoices(transaction, listEditedJobIds(difference));
     if (!difference.jobs().isEmpty()) {
       transaction.setPaused(true);
     }

@@ -64,14 +64,6 @@ final class InvoiceUsage {
     }
   }
 
-  /** Marks the usage on the lines of {@code invoice} as billed, after a restore has undone that. */
-  static void takeLinesAgain(Transaction transaction, InvoiceOrBuilder invoice) {
-    if (invoice.hasUsageBeforeMillis()) {
-      UnbilledUsage.takeUsageAgain(
-          transaction, getUsageSums(invoice), invoice.getUsageBeforeMillis());
-    }
-  }
-
   static Map<String, UsageSum> getUsageSums(InvoiceOrBuilder invoice) {
     return invoice.hasUsageLineCount() ? getSums(invoice) : getFormat1Sums(invoice);
   }

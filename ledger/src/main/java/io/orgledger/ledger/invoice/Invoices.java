@@ -122,14 +122,16 @@ public final class Invoices {
               (transaction, invoice) ->
                   InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ false))
           // A holder that knows only this name would use a new id.
-          .withAlias("invoice.collect");
+          .withAlias("invoice.collect")
+          .asIrreversible();
 
   /** Like {@link #COLLECT}, at any age: an operator has found no charge under the last id. */
   public static final Command<String, Invoice> COLLECT_CONFIRMED =
       newOpenInvoiceCommand(
-          "invoice.collect_confirmed",
-          (transaction, invoice) ->
-              InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ true));
+              "invoice.collect_confirmed",
+              (transaction, invoice) ->
+                  InvoiceCollection.startCollection(transaction, invoice, /* isConfirmed= */ true))
+          .asIrreversible();
 
   /**
    * Records the outcome of a collection that an operator has looked up at the provider. "Declined"
@@ -137,11 +139,12 @@ public final class Invoices {
    */
   public static final Command<Settlement, Invoice> SETTLE =
       newCommand(
-          "invoice.settle",
-          1,
-          Codecs.of(Settlement::parseFrom),
-          InvoiceDraft.RESULT_CODEC,
-          InvoiceCollection::settleInvoice);
+              "invoice.settle",
+              1,
+              Codecs.of(Settlement::parseFrom),
+              InvoiceDraft.RESULT_CODEC,
+              InvoiceCollection::settleInvoice)
+          .asIrreversible();
 
   public static final Query<String, Invoice> GET =
       newQuery("invoice.get", 1, Codec.STRING, Codecs.INVOICE, InvoiceStore::getInvoice);
@@ -243,7 +246,11 @@ public final class Invoices {
   }
 
   private static Invoice writeOffInvoice(Transaction transaction, Invoice.Builder invoice) {
-    return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
+    return putInvoice(
+        transaction,
+        invoice
+            .setStatus(Status.STATUS_VOID)
+            .setLastNumberAtVoid(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER)));
   }
 
   private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {

@@ -18,16 +18,12 @@ final class RepeatedEdits {
 
   private RepeatedEdits() {}
 
-  /** Adds the schedule of {@code edited} to its runs that were not due in the export's job. */
+  /** Adds the schedule of {@code edited} to its runs that were not due in the restored job. */
   static void recordEdit(Transaction transaction, Job previous, Job.Builder edited) {
-    Instant restoreTime = transaction.findLossyRestoreTime();
-    // A promotion loses no write that was charged, so only the import of an export can hide a
-    // charge.
-    if (restoreTime == null
-        || !transaction.isRestored()
-        || !transaction.isPaused()
-        || previous.getLastRunAtMillis() > restoreTime.toEpochMilli()
-        || transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL) {
+    if (!transaction.isPaused()
+        || transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL
+        || !(isImported(transaction, previous)
+            || new RestoredRuns(transaction, previous).isRestored())) {
       return;
     }
     long firstAddedMillis =
@@ -45,6 +41,14 @@ final class RepeatedEdits {
             "schedules");
       }
     }
+  }
+
+  /** A promotion loses no write that was charged, so only the import of an export can hide one. */
+  private static boolean isImported(Transaction transaction, Job job) {
+    Instant restoreTime = transaction.findLossyRestoreTime();
+    return restoreTime != null
+        && transaction.isRestored()
+        && job.getLastRunAtMillis() <= restoreTime.toEpochMilli();
   }
 
   /** Returns whether a repeated edit has had no run with the period of the next run. */

@@ -21,6 +21,7 @@ import io.orgledger.ledger.value.Rejections;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -93,17 +94,28 @@ public final class RunInvoices {
               + claim.getInvoiceNumber()
               + " replaces it");
     }
+    var restored = new RestoredRuns(transaction, job);
     if (claim != null) {
       invoices.claims.consumeClaim(claim);
+      restored.completeRun(claim.getInvoiceNumber());
       // A later invoice for this run is then refused.
       InvoicePeriods.reservePeriodId(transaction, periodId, claim.getInvoiceNumber());
       return;
     }
-    if (RepeatedEdits.isNextPeriodMissing(job)) {
+    if (RepeatedEdits.isNextPeriodMissing(job) && !restored.hasRemovedInvoice()) {
       throw newAmbiguity(
           job,
           periodId,
           "an edit that was repeated after the restore has no run with its period, so the source may have billed it under another id");
+    }
+    OptionalLong keptNumber = restored.findReplacingInvoice();
+    if (keptNumber.isPresent()) {
+      throw newAmbiguity(
+          job,
+          periodId,
+          "invoice number "
+              + keptNumber.getAsLong()
+              + ", which a restore has kept, is that of a run in an undone schedule, and may replace it");
     }
     InvoiceDraft.checkRequest(request);
     String id = request.getId();
@@ -113,10 +125,12 @@ public final class RunInvoices {
         id += PERIOD_SUFFIX;
       } while (InvoiceStore.findInvoice(transaction, id) != null);
     }
-    InvoiceIssuer.issueInvoice(
-        transaction,
-        request.toBuilder().setId(id).build(),
-        invoices.findUnusedPeriodId(periodTime));
+    Invoice invoice =
+        InvoiceIssuer.issueInvoice(
+            transaction,
+            request.toBuilder().setId(id).build(),
+            invoices.findUnusedPeriodId(periodTime));
+    restored.completeRun(invoice.getNumber());
   }
 
   /** Fails the next run of {@code job} until a caller's invoice claims it. */

@@ -60,6 +60,7 @@ public final class EntryNames {
   private static final String CLAIM_PREFIX = "oc";
   private static final String PERIOD_ID_PREFIX = "oi";
   private static final String MATCHED_RUN_COUNT_PREFIX = "or";
+  private static final String JOB_RESTORE_PREFIX = "ou";
   private static final HexFormat HEX = HexFormat.of();
 
   private EntryNames() {}
@@ -151,6 +152,11 @@ public final class EntryNames {
    */
   public static String ofMatchedRunCount(long number) {
     return MATCHED_RUN_COUNT_PREFIX + HEX.toHexDigits(number);
+  }
+
+  /** Names the job's {@code JobRestore}. */
+  public static String ofJobRestore(String jobId) {
+    return JOB_RESTORE_PREFIX + jobId;
   }
 
   /** Names the action of an earlier definition of a job; see {@code JobActionStore}. */

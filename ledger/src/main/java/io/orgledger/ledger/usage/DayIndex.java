@@ -90,36 +90,42 @@ final class DayIndex {
         .toList();
   }
 
-  /** Records that the entry of {@code day} has {@code slots}, of which there is at least one. */
+  /** Records that the entry of {@code day} has {@code slots}, and is absent if there is none. */
   void setSlots(int day, List<Slot> slots) {
-    sumsByDay.put(day, slots.stream().map(Slot::toSum).reduce(UsageSum::add).orElseThrow());
+    slots.stream()
+        .map(Slot::toSum)
+        .reduce(UsageSum::add)
+        .ifPresentOrElse(sum -> sumsByDay.put(day, sum), () -> sumsByDay.remove(day));
     billedDays.remove(day);
   }
 
   /**
-   * Adds the days' sums to {@code split}. Returns the day that the period's end divides, which is
-   * not added, or null if there is none.
+   * Adds the days' sums to {@code split}. Returns the days that the period's bounds divide, which
+   * are not added.
    */
-  @Nullable Integer addWholeDays(UsageSplit split) {
-    Integer dividedDay = null;
-    for (var day : sumsByDay.entrySet()) {
-      UsageSum sum = day.getValue();
-      if (sum.fromMillis() < split.beforeMillis && !split.isBillable(sum)) {
-        dividedDay = day.getKey();
-      } else {
-        split.addSum(sum);
-      }
-    }
-    return dividedDay;
+  List<Integer> addWholeDays(UsageSplit split) {
+    List<Integer> dividedDays = new ArrayList<>();
+    sumsByDay.forEach(
+        (day, sum) -> {
+          if (split.dividesSum(sum)) {
+            dividedDays.add(day);
+          } else {
+            split.addSum(sum);
+          }
+        });
+    return dividedDays;
   }
 
   /** Marks the days that are billable as a whole as billed, and returns whether there was one. */
   boolean markBilled(UsageSplit split) {
-    int unbilledCount = sumsByDay.size();
-    while (!sumsByDay.isEmpty() && split.isBillable(sumsByDay.firstEntry().getValue())) {
-      billedDays.add(sumsByDay.pollFirstEntry().getKey());
-    }
-    return sumsByDay.size() < unbilledCount;
+    List<Integer> days =
+        sumsByDay.entrySet().stream()
+            .filter(day -> split.isBillable(day.getValue()) && !split.dividesSum(day.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    days.forEach(sumsByDay::remove);
+    billedDays.addAll(days);
+    return !days.isEmpty();
   }
 
   /** Removes and returns the oldest {@code limit} billed days. */

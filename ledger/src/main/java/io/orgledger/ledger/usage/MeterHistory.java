@@ -93,9 +93,9 @@ final class MeterHistory {
     }
     DayIndex index = readIndex();
     boolean isChanged = deleteBilledDays(index);
-    Integer dividedDay = index.addWholeDays(split);
+    List<Integer> dividedDays = index.addWholeDays(split);
     isChanged |= index.markBilled(split);
-    if (dividedDay != null) {
+    for (int dividedDay : dividedDays) {
       List<Slot> slots = readDay(dividedDay);
       if (slots.removeIf(split::addSlot)) {
         storeDay(index, dividedDay, slots);
@@ -111,8 +111,7 @@ final class MeterHistory {
   void readUnbilled(UsageSplit split) {
     readSlots(EntryNames.ofUsageBlock(meter)).forEach(split::addSlot);
     DayIndex index = readIndex();
-    Integer dividedDay = index.addWholeDays(split);
-    if (dividedDay != null) {
+    for (int dividedDay : index.addWholeDays(split)) {
       readDay(dividedDay).forEach(split::addSlot);
     }
     // A retired meter gets neither a new day nor a price.

@@ -81,39 +81,20 @@ public record UnbilledUsage(
   public static void returnUsage(Transaction transaction, Map<String, UsageSum> sums) {
     transaction.prefetch(sums.keySet().stream().map(EntryNames::ofMeter).toList());
     ReturnedUsage returned = new ReturnedUsage(transaction);
-    sums.forEach(
-        (meter, sum) -> {
-          String name = EntryNames.ofMeter(meter);
-          byte[] stored = transaction.get(name);
-          // In format 1, a line that the caller wrote can look like usage of an absent meter.
-          if (stored != null) {
-            MeterEntry entry = MeterEntry.decode(stored);
-            entry.markUnbilled(sum.quantity());
-            transaction.put(name, entry.encode());
-            returned.addSum(meter, sum);
-          }
-        });
+    sums.forEach((meter, sum) -> returnSum(transaction, returned, meter, sum));
   }
 
-  /**
-   * Bills exactly {@code sums} in a restored state, whose usage before {@code beforeMillis} may
-   * differ from them. The difference stays unbilled. For undone events it is negative, so they are
-   * billed once if they are sent again, and credited if they are not.
-   */
-  public static void takeUsageAgain(
-      Transaction transaction, Map<String, UsageSum> sums, long beforeMillis) {
-    sums.keySet().forEach(meter -> Usage.createMeterIfAbsent(transaction, meter));
-    Map<String, UsageSum> taken = takeUsage(transaction, sums.keySet(), beforeMillis).sums;
-    Map<String, UsageSum> differences = new LinkedHashMap<>();
-    sums.forEach(
-        (meter, sum) -> {
-          var negated = new UsageSum(sum.quantity().negate(), sum.fromMillis(), sum.latestMillis());
-          UsageSum difference = taken.containsKey(meter) ? negated.add(taken.get(meter)) : negated;
-          if (difference.quantity().signum() != 0) {
-            differences.put(meter, difference);
-          }
-        });
-    returnUsage(transaction, differences);
+  static void returnSum(
+      Transaction transaction, ReturnedUsage returned, String meter, UsageSum sum) {
+    String name = EntryNames.ofMeter(meter);
+    byte[] stored = transaction.get(name);
+    // In format 1, a line that the caller wrote can look like usage of an absent meter.
+    if (stored != null) {
+      MeterEntry entry = MeterEntry.decode(stored);
+      entry.markUnbilled(sum.quantity());
+      transaction.put(name, entry.encode());
+      returned.addSum(meter, sum);
+    }
   }
 
   private void addPricedMeter(String meter, UsageSplit split) {

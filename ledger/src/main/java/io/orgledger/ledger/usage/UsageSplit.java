@@ -5,17 +5,30 @@ import java.math.BigDecimal;
 /** Divides the stored sums of one meter at the end of a billing period. */
 final class UsageSplit {
   final long beforeMillis;
+  private final long startMillis;
 
   private UsageSum billable = new UsageSum(BigDecimal.ZERO, Long.MAX_VALUE, Long.MIN_VALUE);
   private UsageSum remainder = billable;
 
   UsageSplit(long beforeMillis) {
+    this(Long.MIN_VALUE, beforeMillis);
+  }
+
+  /** Leaves the sums that end before {@code startMillis} unbilled too. */
+  UsageSplit(long startMillis, long beforeMillis) {
+    this.startMillis = startMillis;
     this.beforeMillis = beforeMillis;
   }
 
-  /** Returns whether all events of {@code sum} are in the period. */
+  /** Returns whether the start or the end of the period falls between the events of {@code sum}. */
+  boolean dividesSum(UsageSum sum) {
+    return (sum.fromMillis() < beforeMillis && sum.latestMillis() >= beforeMillis)
+        || (sum.fromMillis() < startMillis && sum.latestMillis() >= startMillis);
+  }
+
+  /** Returns whether the latest event of {@code sum} is in the period. */
   boolean isBillable(UsageSum sum) {
-    return sum.latestMillis() < beforeMillis;
+    return sum.latestMillis() >= startMillis && sum.latestMillis() < beforeMillis;
   }
 
   /** Adds {@code sum}, and returns whether it is billable. */

@@ -17,6 +17,11 @@ public record UsageSum(BigDecimal quantity, long fromMillis, long latestMillis) 
         Math.max(latestMillis, other.latestMillis));
   }
 
+  /** Returns whether the times of {@code other} are within those of this sum. */
+  public boolean containsSpan(UsageSum other) {
+    return fromMillis <= other.fromMillis && other.latestMillis <= latestMillis;
+  }
+
   /** Like {@link #equals}, but ignores the scale of the quantity. */
   public boolean hasSameValues(UsageSum other) {
     return quantity.compareTo(other.quantity) == 0

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restore frees request ids while a former holder is paused. */
+/** A restore frees request ids while a former holder is paused or cut off. */
 class RestoreScenarioTest {
   private static final Command<Long, Empty> ADD =
       Command.of(
@@ -108,19 +108,20 @@ class RestoreScenarioTest {
   @Test
   void fencedHolderDoesNotConfirmUndoneWrite() {
     sendRequest(holder, createAddition("undone", 5));
-    holder.getProcess().pause();
-    scenario.world.getNetwork().partition(List.of("a"), List.of("b"));
+    // The holder keeps half of its peers, as in a zone that is cut off.
+    scenario.startReplica("c");
+    scenario.world.getNetwork().partition(List.of("a", "c"), List.of("b"));
+    List.of("a", "c").forEach(scenario.store::disconnectClient);
     scenario.cluster.sendSeal(holder.getLogId());
     restoreDeposit();
 
-    scenario.store.disconnectClient(holder.getAddress());
     Call resend = submitRequest(holder, createAddition("undone", 5));
-    holder.getProcess().resume();
     scenario.world.runFor(Duration.ofSeconds(1));
     scenario.healAll();
 
     assertThat(scenario.waitForResponse(resend).getResponse().getStatus())
-        .isEqualTo(Status.STATUS_SAVED);
+        .isIn(Status.STATUS_SAVED, Status.STATUS_UNKNOWN);
+    sendRequest(successor, createAddition("undone", 5));
     assertThat(readCredit()).isEqualTo(105);
   }
 

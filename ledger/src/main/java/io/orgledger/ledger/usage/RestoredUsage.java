@@ -1,0 +1,134 @@
+package io.orgledger.ledger.usage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.orgledger.api.Transaction;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.Timestamps;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Bills the lines of the invoices that a restore keeps, in the restored state. It takes the lines
+ * of all invoices and voids since the restore's target in their original order, which determines
+ * the invoice that each stored sum was on.
+ */
+public final class RestoredUsage {
+  private final Transaction transaction;
+  private final ReturnedUsage returned;
+  private final boolean hasFormat1History;
+
+  /** For each meter, the time before which its stored sums were on removed invoices. */
+  private final Map<String, Long> reservedMillisByMeter = new HashMap<>();
+
+  /** The lines of voided invoices that no later invoice has taken. */
+  private final Map<String, List<UsageSum>> voidedSumsByMeter = new LinkedHashMap<>();
+
+  /** The sums that end up unbilled. No later line may take them, so they are stored last. */
+  private final Map<String, List<UsageSum>> unbilledSumsByMeter = new LinkedHashMap<>();
+
+  public RestoredUsage(Transaction transaction) {
+    this.transaction = transaction;
+    returned = new ReturnedUsage(transaction);
+    hasFormat1History = Format1History.hasEntries(transaction);
+  }
+
+  /** Leaves the usage on the {@code lines} of a removed invoice unbilled. */
+  public void reserveLines(Map<String, UsageSum> lines) {
+    lines.forEach(
+        (meter, line) -> {
+          reservedMillisByMeter.merge(meter, line.latestMillis() + 1, Math::max);
+          getSums(unbilledSumsByMeter, meter).addAll(takeVoidedSums(meter, line));
+        });
+  }
+
+  /** Makes the usage on the {@code lines} of a voided invoice available to later ones. */
+  public void returnLines(Map<String, UsageSum> lines) {
+    lines.forEach((meter, line) -> getSums(voidedSumsByMeter, meter).add(line));
+  }
+
+  /**
+   * Bills exactly {@code lines}, whose restored usage may differ from them. The difference stays
+   * unbilled. For undone events it is negative, so they are billed once if they are sent again, and
+   * credited if they are not.
+   */
+  public void takeLines(Map<String, UsageSum> lines) {
+    prefetchMeters(lines);
+    lines.forEach(
+        (meter, line) -> {
+          BigDecimal difference = takeStoredSums(meter, line).subtract(line.quantity());
+          for (UsageSum sum : takeVoidedSums(meter, line)) {
+            difference = difference.add(sum.quantity());
+          }
+          if (difference.signum() != 0) {
+            getSums(unbilledSumsByMeter, meter)
+                .add(new UsageSum(difference, line.fromMillis(), line.latestMillis()));
+          }
+        });
+  }
+
+  /** Stores what remains unbilled. Call it once, after the last lines. */
+  public void storeUnbilledSums() {
+    voidedSumsByMeter.forEach((meter, sums) -> getSums(unbilledSumsByMeter, meter).addAll(sums));
+    transaction.prefetch(unbilledSumsByMeter.keySet().stream().map(EntryNames::ofMeter).toList());
+    unbilledSumsByMeter.forEach(
+        (meter, sums) ->
+            sums.forEach(sum -> UnbilledUsage.returnSum(transaction, returned, meter, sum)));
+  }
+
+  private void prefetchMeters(Map<String, UsageSum> lines) {
+    List<String> names = new ArrayList<>();
+    lines.forEach(
+        (meter, line) -> {
+          int lastDay = DayIndex.toDay(Timestamps.toQuarterHour(line.latestMillis()));
+          names.add(EntryNames.ofMeter(meter));
+          names.add(EntryNames.ofUsageBlock(meter));
+          names.add(EntryNames.ofDayIndex(meter));
+          names.add(EntryNames.ofUsageDay(lastDay, meter));
+        });
+    transaction.prefetch(names);
+  }
+
+  private BigDecimal takeStoredSums(String meter, UsageSum line) {
+    long endMillis = line.latestMillis() + 1;
+    long startMillis =
+        Math.max(line.fromMillis(), reservedMillisByMeter.getOrDefault(meter, Long.MIN_VALUE));
+    Usage.createMeterIfAbsent(transaction, meter);
+    if (startMillis >= endMillis) {
+      return BigDecimal.ZERO;
+    }
+    var split = new UsageSplit(startMillis, endMillis);
+    if (hasFormat1History) {
+      // That history is billed up to a time, so its earlier usage must leave it first.
+      var history = new Format1History(transaction, meter);
+      var earlier = new UsageSplit(startMillis);
+      history.applyInvoice(earlier, /* isPriced= */ true);
+      if (earlier.getBillable().quantity().signum() != 0) {
+        returned.addSum(meter, earlier.getBillable());
+      }
+      history.applyInvoice(split, /* isPriced= */ true);
+    }
+    String name = EntryNames.ofMeter(meter);
+    MeterEntry entry = MeterEntry.decode(requireNonNull(transaction.get(name)));
+    new MeterHistory(transaction, meter).removeBillable(split);
+    returned.removeBillable(meter, split);
+    entry.markBilled(split);
+    transaction.put(name, entry.encode());
+    return split.getBillable().quantity();
+  }
+
+  private List<UsageSum> takeVoidedSums(String meter, UsageSum line) {
+    List<UsageSum> voidedSums = getSums(voidedSumsByMeter, meter);
+    List<UsageSum> takenSums = voidedSums.stream().filter(line::containsSpan).toList();
+    voidedSums.removeIf(line::containsSpan);
+    return takenSums;
+  }
+
+  private static List<UsageSum> getSums(Map<String, List<UsageSum>> sumsByMeter, String meter) {
+    return sumsByMeter.computeIfAbsent(meter, unused -> new ArrayList<>());
+  }
+}
