@@ -1,6 +1,7 @@
 package io.orgledger.cli;
 
 import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.Pauses;
@@ -13,7 +14,6 @@ import java.io.PrintWriter;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Resumes keys through the store and the replicas' peer port, so a fleet needs no HTTP API. */
@@ -29,6 +29,7 @@ final class PeerResumer {
           (view, none) -> PauseState.of(view.getVersion(), view.isPaused()));
 
   private final OrgledgerClient client;
+  private final Command<Empty, ?> command;
   private final StoreReader reader;
   private final Set<String> excludedKeys;
   private final PrintWriter err;
@@ -36,8 +37,13 @@ final class PeerResumer {
   private long failureCount;
 
   PeerResumer(
-      OrgledgerClient client, StoreReader reader, Set<String> excludedKeys, PrintWriter err) {
+      OrgledgerClient client,
+      Command<Empty, ?> command,
+      StoreReader reader,
+      Set<String> excludedKeys,
+      PrintWriter err) {
     this.client = client;
+    this.command = command;
     this.reader = reader;
     this.excludedKeys = excludedKeys;
     this.err = err;
@@ -86,12 +92,12 @@ final class PeerResumer {
 
   private void submitResumes(List<String> pausedKeys) {
     List<String> keys = pausedKeys.stream().filter(key -> !excludedKeys.contains(key)).toList();
-    List<CompletableFuture<WriteResult<Empty>>> results =
+    var results =
         keys.stream()
-            .map(key -> client.submit(key, RequestId.random(), Pauses.RESUME, Empty.INSTANCE))
+            .map(key -> client.submit(key, RequestId.random(), command, Empty.INSTANCE))
             .toList();
     for (int index = 0; index < keys.size(); index++) {
-      WriteResult<Empty> result = results.get(index).join();
+      WriteResult<?> result = results.get(index).join();
       if (result.isSaved()) {
         successCount++;
       } else {

@@ -3,6 +3,7 @@ package io.orgledger.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.KeyPartition;
+import io.orgledger.api.Pauses;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreReader;
 import io.orgledger.client.OrgledgerClient;
@@ -55,6 +56,11 @@ final class ResumeCommand implements Callable<Integer> {
       description = "Leave this organization paused. It must exist. May be repeated.")
   List<String> excludedOrgs = new ArrayList<>();
 
+  @Option(
+      names = "--only-messages",
+      description = "After the restore of an export, start only transfers and messages.")
+  boolean onlyMessages;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -87,7 +93,13 @@ final class ResumeCommand implements Callable<Integer> {
     try (OrgledgerClient client =
             peers.openClient(location, options.apiToken, options.trustedCertificates);
         StoreReader reader = StoreReader.open(location)) {
-      var resumer = new PeerResumer(client, reader, excluded, spec.commandLine().getErr());
+      var resumer =
+          new PeerResumer(
+              client,
+              onlyMessages ? Pauses.RESUME_MESSAGES : Pauses.RESUME,
+              reader,
+              excluded,
+              spec.commandLine().getErr());
       for (String org : excludedOrgs) {
         checkExcludedOrg(org, resumer.readPauseState(org));
       }
@@ -190,12 +202,13 @@ final class ResumeCommand implements Callable<Integer> {
     }
   }
 
-  private static void resumeIfPaused(BulkWriter writer, JsonNode org, Set<String> excluded)
+  private void resumeIfPaused(BulkWriter writer, JsonNode org, Set<String> excluded)
       throws InterruptedException {
     String name = org.path("org").asText();
     // The listing has no paused member for an organization that it could not read.
     if (org.path("paused").asBoolean(true) && !excluded.contains(name)) {
-      writer.submitCommand(ReplicaApi.formatOrgPath(name) + "/resume");
+      writer.submitCommand(
+          ReplicaApi.formatOrgPath(name) + (onlyMessages ? "/resume?only=messages" : "/resume"));
     }
   }
 }

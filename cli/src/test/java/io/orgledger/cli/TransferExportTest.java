@@ -9,6 +9,7 @@ import io.orgledger.api.Replica;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,61 @@ class TransferExportTest {
       assertThat(getTransfer(target, 1).get("status").asText()).isEqualTo("refunded");
       assertThat(getBalance(target, "payer")).isEqualTo("8");
       assertThat(getBalance(target, "late")).isEqualTo("2");
+    }
+  }
+
+  /** Exports a pending transfer of 10 from the payer, whose job is due, to the broker. */
+  private String exportPendingTransfer() throws Exception {
+    String file = directory.resolve("export.jsonl").toString();
+    try (var source = new TestDeployment(directory.resolve("source"))) {
+      startReplica(source);
+      putBalance(source, "payer", "10");
+      putBalance(source, "broker", "0");
+      postAction(source, "/v1/orgs/payer/pause", "");
+      source.requestJson(
+          "PUT",
+          "/v1/orgs/payer/jobs/due",
+          "{'run_at':'%s','action':{'type':'event','meter':'m','quantity':1}}"
+              .formatted(Instant.now().minusSeconds(1)));
+      sendTransfer(source, "broker", 10);
+      source.stopReplica();
+      expectJson(0, source.runCommand("export", "--json", file));
+    }
+    return file;
+  }
+
+  @Test
+  void repeatsTransfersAndErasuresInTheirOrderWhileJobsStayPaused() throws Exception {
+    try (var target = new TestDeployment(directory.resolve("target"))) {
+      expectJson(0, target.runCommand("import", "--json", exportPendingTransfer()));
+      startReplica(target);
+      assertThat(getTransfer(target, 1).get("status").asText()).isEqualTo("pending");
+
+      expectJson(0, target.runCommand("resume", "--json", "--all", "--only-messages"));
+      waitUntil(() -> getTransfer(target, 1).path("status").asText().equals("completed"));
+      putBalance(target, "payee", "0");
+      postAction(target, "/v1/transfers", formatTransfer("broker", "payee", 10));
+      waitUntil(() -> getBalance(target, "payee").equals("10"));
+      JsonNode erasure = target.requestJson("DELETE", "/v1/orgs/broker", "erasure", "");
+
+      assertThat(erasure.path("paused").asBoolean()).as(erasure.toString()).isTrue();
+      assertThat(getBalance(target, "payer")).isEqualTo("0");
+      JsonNode job = target.requestJson("GET", "/v1/orgs/payer/jobs/due", "");
+      assertThat(job.path("status").asText()).as(job.toString()).isEqualTo("paused");
+    }
+  }
+
+  @Test
+  void repeatedErasureOfSenderFirstDeliversItsTransfers() throws Exception {
+    try (var target = new TestDeployment(directory.resolve("target"))) {
+      expectJson(0, target.runCommand("import", "--json", exportPendingTransfer()));
+      startReplica(target);
+
+      JsonNode erasure = target.requestJson("DELETE", "/v1/orgs/payer", "erasure", "");
+
+      assertThat(erasure.path("paused").asBoolean()).as(erasure.toString()).isTrue();
+      assertThat(getBalance(target, "payer")).isEmpty();
+      assertThat(getBalance(target, "broker")).isEqualTo("10");
     }
   }
 

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * Every replica has registered {@link #RESUME}, so this needs no command of the application.
  */
 public final class Pauses {
+  private static final Codec<Boolean> PAUSED =
+      Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0);
+
   /** Ends the pause of a key. Submit it like any command, through a replica or a client. */
   public static final Command<Empty, Empty> RESUME =
       Command.of(
@@ -26,14 +29,25 @@ public final class Pauses {
             return none;
           });
 
-  /** Returns whether a key is paused. Every replica has registered it. */
-  public static final Query<Empty, Boolean> IS_PAUSED =
-      Query.of(
-          "orgledger:paused",
+  /**
+   * Lets a key that was restored from an export deliver its messages, while its timers and other
+   * outbox entries stay paused. It has no effect on a key without that pause. Returns whether the
+   * key is paused. Needs feature level 4.
+   */
+  public static final Command<Empty, Boolean> RESUME_MESSAGES =
+      Command.of(
+          "orgledger:resume-messages",
           1,
           Codec.EMPTY,
-          Codec.of(paused -> new byte[paused ? 1 : 0], bytes -> bytes.length != 0),
-          (view, none) -> view.isPaused());
+          PAUSED,
+          (transaction, none) -> {
+            transaction.resumeMessages();
+            return transaction.isPaused();
+          });
+
+  /** Returns whether a key is paused. Every replica has registered it. */
+  public static final Query<Empty, Boolean> IS_PAUSED =
+      Query.of("orgledger:paused", 1, Codec.EMPTY, PAUSED, (view, none) -> view.isPaused());
 
   private static final int PAGE_SIZE = 500;
 

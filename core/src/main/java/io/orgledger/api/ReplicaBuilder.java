@@ -47,6 +47,7 @@ public final class ReplicaBuilder {
   private final Application.Builder application =
       Application.newBuilder()
           .addCommand(Pauses.RESUME)
+          .addCommand(Pauses.RESUME_MESSAGES)
           .addCommand(Format1Claim.COMMAND)
           .addQuery(Pauses.IS_PAUSED)
           .addQuery(PendingWork.QUERY)

@@ -222,4 +222,10 @@ public interface Transaction extends StateView {
    * pause. What became due during the pause runs after it.
    */
   void setPaused(boolean paused);
+
+  /** Has the effect of {@link Pauses#RESUME_MESSAGES}. */
+  default void resumeMessages() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    throw new UnsupportedOperationException("resumeMessages");
+  }
 }

@@ -41,6 +41,7 @@ final class ApplicationCheck {
     // Every replica has these commands.
     names.remove(Format1Claim.COMMAND.getName());
     names.remove(Pauses.RESUME.getName());
+    names.remove(Pauses.RESUME_MESSAGES.getName());
     names.removeAll(Pauses.RESUME.getAliases());
     Set<String> namespaces = new TreeSet<>();
     for (Command<?, ?> command : application.getCommands()) {

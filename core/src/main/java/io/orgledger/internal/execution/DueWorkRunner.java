@@ -12,7 +12,6 @@ import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.time.TimeInterval;
 import io.orgledger.internal.time.TimeSource;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Selects what a key's due time stands for: a timer, an outbox attempt, or a delay to restart. */
@@ -64,7 +63,8 @@ final class DueWorkRunner {
     long otherDueMillis = timer == null ? Long.MAX_VALUE : timer.millis();
     boolean awaitsPermit = false;
     long releaseCheckMillis = Long.MAX_VALUE;
-    for (Front front : paused ? List.<Front>of() : OutboxQueues.listFronts(overlay)) {
+    for (Front front :
+        paused ? RestorePause.listDeliveredFronts(transaction) : OutboxQueues.listFronts(overlay)) {
       Position due = front.position();
       // An earlier timer gets only half of the turns, or a catch-up would send none of its
       // messages.

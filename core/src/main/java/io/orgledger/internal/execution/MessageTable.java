@@ -128,6 +128,13 @@ final class MessageTable {
   /** Rejects the removal of a sender's state before it has the outcome of each message. */
   static void checkNonePending(StateReader view) {
     if (getLong(view, SEQUENCE) > 0 && !listFirstPending(view, NameRange.ALL).isEmpty()) {
+      if (RestorePause.findValue(view) != null) {
+        // Not saved, since the request repeats an erasure under its original id.
+        throw new RejectedException(
+            ErrorCodes.UNAVAILABLE,
+            "the restored key has messages, such as transfers, that are still pending; resume its"
+                + " messages, and try again");
+      }
       throw new RejectedException(
           ErrorCodes.MESSAGE_CONFLICT,
           "the key has sent messages, such as transfers, that are still pending; resume it if it is"

@@ -205,7 +205,7 @@ final class OutboxTransitions {
         || stored.getAttemptCount() != report.getAttempt()
         || stored.getAttemptDeadlineMillis() <= nowMillis
         || !isQueuedByAttempt(stored)
-        || transaction.isPaused()) {
+        || RestorePause.stopsOutbox(transaction, stored.getOutbox())) {
       throw new RejectedException(STALE_REPORT, "the attempt has ended, or the key is paused");
     }
     RetryPolicy policy = getBinding(stored).outbox().retryPolicy();

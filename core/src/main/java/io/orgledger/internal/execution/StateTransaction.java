@@ -130,13 +130,13 @@ class StateTransaction extends StateReader implements Transaction {
     ByteString importHash = overlay.get(StoredNames.IMPORT_HASH);
     ByteString restoreMark = overlay.get(StoredNames.RESTORED);
     ByteString deliveryVersion = overlay.get(StoredNames.DELIVERY_VERSION);
-    boolean hasRestorePause = StoredNames.RESTORE_PAUSE.equals(overlay.get(StoredNames.PAUSED));
+    ByteString restorePause = RestorePause.findValue(this);
     LedgerCounters counters = LedgerCounters.findCounters(this);
     List<EntryTable.Row> messageRows = MessageTable.listRows(this);
     overlay.clear();
     messageRows.forEach(row -> overlay.set(row.storedName(), row.value()));
-    if (hasRestorePause) {
-      overlay.set(StoredNames.PAUSED, StoredNames.RESTORE_PAUSE);
+    if (restorePause != null) {
+      overlay.set(StoredNames.PAUSED, restorePause);
     }
     if (counters != null) {
       counters.putAfterErasure(entries);
@@ -323,6 +323,12 @@ class StateTransaction extends StateReader implements Transaction {
     dueTimeChanged = true;
   }
 
+  @Override
+  public void resumeMessages() {
+    RestorePause.resumeMessages(this);
+    dueTimeChanged = true;
+  }
+
   /** Removes {@code timer}, whose command is about to run in this transaction. */
   final void startFiring(String storedId, StoredTimer timer, ByteString input) {
     firedTimer =
@@ -468,7 +474,7 @@ class StateTransaction extends StateReader implements Transaction {
       return state.getNextDueMillis();
     }
     if (isPaused()) {
-      return OperationRunner.PAUSED_DUE_MILLIS;
+      return RestorePause.computeDueMillis(this);
     }
     Position timer = findEarliestTimer();
     List<OutboxQueues.Front> fronts = OutboxQueues.listFronts(overlay);

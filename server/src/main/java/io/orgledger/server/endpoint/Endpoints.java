@@ -44,7 +44,7 @@ public final class Endpoints {
       new EntryEndpoints(owner).addRoutes(router);
       new TransferEndpoints(replica, owner).addRoutes(router);
       new HistoryEndpoints(replica).addRoutes(router);
-      new OrganizationEndpoints(owner).addRoutes(router);
+      new OrganizationEndpoints(replica, owner).addRoutes(router);
       // Replicas of 0.2.0 have only the ledger's query.
       fleet.addRoutes(router, Organizations.IS_PAUSED);
       fleet.addListing(router, "jobs", JobEndpoints.JOB_LISTING::createQuery);

@@ -14,6 +14,7 @@ final class RejectionStatuses {
       case ErrorCodes.HISTORY_UNAVAILABLE -> 410;
       case ErrorCodes.ID_CONFLICT, ErrorCodes.LIMIT_EXCEEDED -> 422;
       case ErrorCodes.COMMAND_FAILED -> 500;
+      case ErrorCodes.UNAVAILABLE -> 503;
       default -> 409;
     };
   }
