@@ -1,10 +1,12 @@
 /*
  * Safety model of the request ids that restores undo, on one key. Callers send each id with one of two contents,
  * any number of times. Two operators plan restores to any earlier version, also to an undone one, and apply them later.
- * The records of undone ids stay stored. fencing.pml shows that the writes of a key have one order.
+ * The records of undone ids stay stored. fencing.pml shows that the writes of a key have one order, and that
+ * a confirmed response has the current version (rule 7).
  *
  * Properties: the state counts an id at most once; a response is "duplicate" exactly if the state counts the id with that
- * content, and "conflict" exactly if it counts the id with the other one.
+ * content, and "conflict" exactly if it counts the id with the other one. A delayed copy of a submission that has a record
+ * is never applied.
  * Each MUTANT_* macro removes one rule, and must fail.
  */
 #define MAX_VERSION 6
@@ -22,10 +24,16 @@ byte version;
 /* By version: the event of the id record, if any; the counted events; the undone versions. */
 byte saved_event[MAX_VERSION + 1], counted_events[MAX_VERSION + 1], undone_versions[MAX_VERSION + 1];
 
+#ifdef MUTANT_OWN_RECORD_SKIPPED
+#define IS_OWN(index) false
+#else
+#define IS_OWN(index) ((index) == own)
+#endif
+
 #ifdef MUTANT_LOOKUP_IGNORES_RESTORES
 #define IS_UNDONE(index) false
 #else
-#define IS_UNDONE(index) ((undone_versions[version] & BIT(index)) != 0)
+#define IS_UNDONE(index) ((undone_versions[held] & BIT(index)) != 0 && !IS_OWN(index))
 #endif
 
 #ifdef MUTANT_FILTER_AFTER_LOOKUP
@@ -40,9 +48,12 @@ byte saved_event[MAX_VERSION + 1], counted_events[MAX_VERSION + 1], undone_versi
 #define IS_CURRENT(base) (version == (base))
 #endif
 
-/* Finds the latest record with the same content, or else the latest with the same id. */
+/*
+ * Finds the latest record with the same content, or else the latest with the same id, in the state of version "held".
+ * "own" is the version of the submission's record, or 0.
+ */
 inline find_record(id, event) {
-  for (index : 1 .. version) {
+  for (index : 1 .. held) {
     if
     :: (saved_event[index] & EVENTS_OF(id)) != 0 && (saved_event[index] == event || saved_event[match] != event) &&
       !IS_SKIPPED(index) -> match = index
@@ -53,9 +64,29 @@ inline find_record(id, event) {
 }
 
 proctype caller(byte id; byte event) {
-  byte index, match;
+  byte index, match, held, own;
   do
+  :: atomic {
+      /* The delayed copy of a saved submission. */
+      version > 0 ->
+      select (own : 1 .. version);
+      held = version;
+      find_record(id, event);
+      assert(saved_event[own] != event || match != 0);
+      index = 0;
+      match = 0;
+      held = 0;
+      own = 0
+    }
   :: d_step {
+      held = version;
+#ifdef MUTANT_UNCONFIRMED_DUPLICATE
+      /* A fenced holder that lacks the latest write answers from its memory. */
+      held = (version > 0 -> version - 1 : 0);
+      find_record(id, event);
+      if :: match == 0 || saved_event[match] != event -> held = version :: else fi;
+      match = 0;
+#endif
       find_record(id, event);
       assert((counted_events[version] & EVENTS_OF(id)) == saved_event[match]);
 #ifdef REACH_ID_USED_AGAIN_AFTER_SECOND_RESTORE
@@ -70,7 +101,8 @@ proctype caller(byte id; byte event) {
       :: else
       fi;
       index = 0;
-      match = 0
+      match = 0;
+      held = 0
     }
   od
 }
