@@ -46,12 +46,14 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [An erasure waited for the takeover of every other key in a sealed log](fixed/commit/erasure-waits-for-other-takeovers.md)
 - [Without the permission to delete, an erasure stayed pending](fixed/commit/erasure-without-delete-permission.md)
 - [A fence could skip a slot that its listing omitted](fixed/commit/fence-skipped-slot.md)
+- [A fenced holder answered `duplicate` for an undone event](fixed/commit/fenced-holder-confirms-undone-event.md)
 - [A large sealed log delayed every erasure](fixed/commit/large-log-delays-erasure.md)
 - [Bursts over many keys delay small writes (partly open)](fixed/commit/large-records-fill-root.md)
 - [A late batch got no root commit after the stream saved an earlier one](fixed/commit/late-batch-gets-no-root.md)
 - [Reads of a sealed log kept records and gaps on the heap without a reservation](fixed/commit/log-reads-without-reservation.md)
 - [A log with over 32,768 unavailable keys got no early trim](fixed/commit/many-unavailable-keys-delay-trim.md)
 - [The write p99 doubled for periods of seconds](fixed/commit/periods-of-stream-fallbacks.md)
+- [A debit that had got 409 or 422 was applied after a restore](fixed/commit/rejected-debit-applies-after-restore.md)
 - [A replica that could not open its log blocked every erasure](fixed/commit/rejoining-replica-blocks-erasure.md)
 - [A full survivor trimmed unchanged logs repeatedly](fixed/commit/repeated-trims-of-unchanged-log.md)
 - [Each new recoverer restarted the wait before a trim](fixed/commit/restart-postpones-trim.md)
@@ -141,6 +143,11 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [An invoice `JOB-PERIOD_` replaced no run of an unmoved job](fixed/ledger/period-invoice-of-unmoved-job.md)
 - [Prices without `usage_before_millis` were ignored](fixed/ledger/prices-without-period-end.md)
 - [A job id that looked qualified collided with another job](fixed/ledger/qualified-job-id.md)
+- [A resent `collect` started a second collection after a restore](fixed/ledger/resent-collect-after-restore.md)
+- [A restore charged a rescheduled job twice](fixed/ledger/restore-charges-moved-run-twice.md)
+- [A restore forgot a payment by `pay`](fixed/ledger/restore-forgets-payment.md)
+- [A restore moved a removed invoice's usage into a later period](fixed/ledger/restore-moves-usage-of-removed-invoice.md)
+- [A restore did not pause an organization whose job has over 512 bytes](fixed/ledger/restore-of-large-job-does-not-pause.md)
 - [A bulk retry resent collections that the provider had forgotten](fixed/ledger/retry-resends-expired-collection.md)
 - [A holder of 0ae465f skipped two runs for one invoice](fixed/ledger/reverted-edit-skips-period.md)
 - [`createRunInvoice` wrote into the application's entries](fixed/ledger/run-invoice-outside-namespace.md)
@@ -272,6 +279,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [An export of a full organization could not be restored](fixed/operations/restore-above-size-limit.md)
 - [A restore between a run's old and new time billed the old price](fixed/operations/restore-bills-moved-run-at-old-price.md)
 - [The restore procedure billed an old run of an `event` job twice](fixed/operations/restore-bills-old-event-run.md)
+- [After the restore of an export, the erasure of a sender could not be repeated](fixed/operations/restore-cannot-repeat-erasure-of-sender.md)
+- [The restore of an export refunded or dropped completed transfers](fixed/operations/restore-changes-outcome-of-transfers.md)
 - [The restore procedure erased saved events](fixed/operations/restore-erases-later-writes.md)
 - [Four faults for which the data lacks the information](fixed/operations/restore-limits.md)
 - [The restore procedure charged invoices that the operator had stopped](fixed/operations/restore-omits-holds.md)
@@ -347,6 +356,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Merges of request ids had no reservation](fixed/state/id-merges-without-reservation.md)
 - [A duplicate's status or round was inexact](fixed/state/inexact-duplicate-answers.md)
 - [Reads and copies of large change records exhausted the heap](fixed/state/large-records-exhaust-heap.md)
+- [A large restore reported success and restored nothing](fixed/state/large-restore-changes-nothing.md)
 - [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
 - [One timeout ended a read without takeover](fixed/state/one-timeout-ends-scan-read.md)
 - [A request's own pages get its write refused (open)](fixed/state/own-pages-refuse-write.md)

@@ -104,7 +104,7 @@ def compare_outcomes(directory, start_process):
             raise RuntimeError(f"orgledger {arguments[0]} failed")
 
     store_port, export_path = allocate_port(), os.path.join(directory, "export.jsonl")
-    start_process("store", "--listen", f"127.0.0.1:{store_port}", "--bucket", "billing")
+    start_process("store", "--listen", f"127.0.0.1:{store_port}", "--bucket", "billing", "--data-dir", os.path.join(directory, "store"))
     wait_until(lambda: socket.create_connection(("127.0.0.1", store_port)).close() is None, "the emulator")
     source_flags, target_flags = (["--store", f"s3://billing/{prefix}", "--endpoint", f"http://127.0.0.1:{store_port}"] for prefix in ("source", "target"))
 

@@ -26,7 +26,7 @@ Deleting the undone ids would rewrite up to 35 days of id pages. Instead, one re
 The filter must be inside the lookup: after an event is sent again with corrected content, its original matches the undone record best, and would be applied as new.
 A restore sets the entry to its past value plus one range, so restoring to a version before an earlier restore makes those ids used again. Exports omit undone ids. `model/restore.pml` checks these rules.
 
-No Spin model covers this. The simulator's `RestoreWorkload` and the acceptance test's `Restores` send all events again after restores under faults, and compare the totals.
+A record still answers its own submission, and a [rejection is never undone](../../bugs/fixed/commit/rejected-debit-applies-after-restore.md). The simulator's `RestoreWorkload` and the acceptance test's `Restores` send all events again after restores under faults, and compare the totals.
 
 ## Collections
 
@@ -34,9 +34,29 @@ No Spin model covers this. The simulator's `RestoreWorkload` and the acceptance 
 | --- | --- |
 | Restore every invoice, and rely on stable webhook ids | Providers forget an id after about 24 hours, and then charge again |
 | Keep every invoice | A bad deploy's invoices and voids could not be undone |
-| Keep an invoice if its collection has advanced | Chosen |
+| Refuse a restore across a collection | Withdraws the main case: most restores span a billing run |
+| Keep an invoice if its collection has advanced, or it was paid | Chosen |
 
-A kept invoice must keep its usage billed, although the restored meters lack the events after the target. The restore bills the restored usage of its period again, and leaves the difference to its lines as unbilled usage.
+A kept invoice must keep its usage billed, although the restored meters lack the events after the target. The restore repeats the invoices and voids in their order, bills the restored usage that was on a kept one again, and leaves the difference to its lines as unbilled usage.
 That is negative for undone events: one that is sent again cancels its part, and a wrong one is credited. The invoice is inserted like a caller's, so it claims its job's run, which would otherwise bill the period under another id.
 
 Restored jobs repeat their runs since the target. The restore pauses the organization in that case, so that the undone events can be sent before an invoice run.
+
+A void that precedes the creation of a kept invoice is kept, because reopening it could bill the same charge twice. The first version kept all of those. `RestoreTwinTest` showed that the returned usage then
+went on an earlier invoice when the caller repeated its writes. So a void is undone if only removed invoices had taken its usage.
+
+Two cases still move usage between repeated invoices, and bill it once in all. A collected invoice keeps its void, whose usage the first repeated invoice takes (1 of 400 seeds, before the test excluded it).
+And the negative sum of a kept invoice ends with its latest event, so a repeated invoice that ends earlier takes the late events that were resent before it. Exact times would need the slots of each line.
+
+## Undone job edits
+
+| Option for a kept invoice whose run the restored job lacks | Assessment |
+| --- | --- |
+| Move its claim as in an edit back | Covers `run_at`, but new dates move no run, and the job may be absent |
+| An uncertain claim on the next run | That run may precede the edit. A repeated edit adds the invoice's own run again, which needs the claim too |
+| One confirmation for each such invoice | After a second restore, a run that needs none can use it up |
+| Confirm each run that had no invoice, up to the first one after the restore | Chosen. A wrong edit from hourly to monthly then needs many confirmations |
+
+Runs whose invoices the restore has removed bill again without one. The same record makes `RepeatedEdits` apply, as after an import: a due run that a repeated edit lacks needs confirmation.
+
+`RestoreTwinTest` compares restored organizations with twins that had no restore. Without these changes, 63 of its 90 pairs with a caller's invoices differed, and 6 of 90 with jobs. With them, 1,500 and 400 other seeds passed.
