@@ -32,6 +32,7 @@ import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Delivery;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -42,9 +43,11 @@ import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.UnitPrice;
 import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
+import io.orgledger.ledger.webhook.Deliveries;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.time.Duration;
 import java.time.Instant;
@@ -66,6 +69,7 @@ class RestorationTest {
   private final Instant day = Instant.now().truncatedTo(ChronoUnit.DAYS).minus(3, ChronoUnit.DAYS);
 
   private final List<Webhook> collections = new CopyOnWriteArrayList<>();
+  private final List<Webhook> jobWebhooks = new CopyOnWriteArrayList<>();
   private volatile CollectionResult collectionResult = CollectionResult.COLLECTION_RESULT_PAID;
   private final InMemoryCluster cluster =
       InMemoryCluster.start(
@@ -81,6 +85,7 @@ class RestorationTest {
 
                 @Override
                 public CompletionStage<Empty> sendJobWebhook(Outbox.Delivery<Webhook> delivery) {
+                  jobWebhooks.add(delivery.message());
                   return CompletableFuture.completedStage(Empty.INSTANCE);
                 }
               }),
@@ -437,6 +442,66 @@ class RestorationTest {
 
     assertThat(readSetupJob().getLastError()).contains("confirmation_required", "invoice number 1");
     assertThat(listInvoices()).hasSize(1);
+  }
+
+  /** The second restore removes the confirmation. */
+  @Test
+  void runOfRevivedJobNeedsConfirmationIfAnotherInvoiceMayReplaceIt() {
+    runCommand(Organizations.PAUSE, Empty.INSTANCE);
+    runCommand(Jobs.PUT, createSetupJob(day).build());
+    cluster.advanceClock(Duration.ofSeconds(1));
+    runCommand(Jobs.CANCEL, "setup");
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    runCommand(Invoices.CREATE, createSetupJob(day).getInvoiceBuilder().setId("manual").build());
+    waitUntilPaid();
+
+    for (int index = 0; index < 2; index++) {
+      restoreVersion(2);
+      runCommand(Organizations.RESUME, Empty.INSTANCE);
+      waitUntil(() -> readSetupJob().getFailureCount() + readSetupJob().getRunCount() > 0);
+      assertThat(readSetupJob().getLastError()).contains("confirmation_required");
+
+      runCommand(
+          Invoices.CREATE,
+          InvoiceRequest.newBuilder().setId("setup-" + day + "_").setCurrency("USD").build());
+      runCommand(Jobs.RETRY, "setup");
+      waitUntil(() -> readSetupJob().getRunCount() == 1);
+    }
+
+    assertThat(listInvoices()).extracting(Invoice::getTotal).containsExactly(0L, 4900L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void webhookThatWasSentAfterAnUndoneEditIsParked(boolean movesRun) {
+    Instant runTime = day.plus(4, ChronoUnit.DAYS).plusSeconds(3600);
+    runCommand(Jobs.PUT, createSetupJob(runTime).setWebhookPayloadJson("100").build());
+    cluster.advanceClock(Duration.ofSeconds(1));
+    runCommand(
+        Jobs.PUT,
+        createSetupJob(runTime.minusSeconds(movesRun ? 60 : 0))
+            .setWebhookPayloadJson(movesRun ? "100" : "150")
+            .build());
+    cluster.advanceClock(Duration.between(Instant.now(), runTime));
+    waitUntil(() -> jobWebhooks.size() == 1 && listDeliveries().isEmpty());
+
+    restoreVersion(1);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntil(
+        () ->
+            jobWebhooks.size() > 1
+                || listDeliveries().stream()
+                    .anyMatch(delivery -> delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED));
+
+    assertThat(jobWebhooks).hasSize(1);
+    runCommand(Deliveries.RETRY, listDeliveries().get(0).getId());
+    waitUntil(() -> jobWebhooks.size() == 2);
+  }
+
+  private List<Delivery> listDeliveries() {
+    return runQuery(Deliveries.LIST, PageRequest.newBuilder().setLimit(100).build())
+        .requireValue()
+        .getDeliveriesList();
   }
 
   @Test

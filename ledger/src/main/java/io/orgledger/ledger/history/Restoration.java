@@ -20,6 +20,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.invoice.CollectedInvoices;
+import io.orgledger.ledger.job.JobRestores;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.IdempotencyKeys;
@@ -168,17 +169,6 @@ public record Restoration(
             .toList());
   }
 
-  private static List<String> listEditedJobIds(Difference difference) {
-    return difference.jobs().stream()
-        .filter(
-            job ->
-                job.before() == null
-                    || job.after() == null
-                    || job.before().getUpdatedAtMillis() != job.after().getUpdatedAtMillis())
-        .map(Difference.Item::name)
-        .toList();
-  }
-
   /** Returns the entry names of the jobs of which {@code changes} has only the progress. */
   private static List<String> listUnchangedJobEntries(List<EntryChange> changes) {
     Set<String> names = changes.stream().map(EntryChange::name).collect(Collectors.toSet());
@@ -217,7 +207,9 @@ public record Restoration(
     for (String name : listUnchangedJobEntries(changes)) {
       transaction.put(name, requireNonNull(transaction.get(name)));
     }
-    selectInvoices(difference).keepInvoices(transaction, listEditedJobIds(difference));
+    var jobs = new JobRestores(transaction, changes);
+    difference.jobs().forEach(job -> jobs.addJob(job.name(), job.before(), job.after()));
+    selectInvoices(difference).keepInvoices(transaction, jobs);
     if (!difference.jobs().isEmpty()) {
       transaction.setPaused(true);
     }

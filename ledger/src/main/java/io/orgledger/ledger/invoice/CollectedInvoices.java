@@ -3,7 +3,7 @@ package io.orgledger.ledger.invoice;
 import io.orgledger.api.Codec;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
-import io.orgledger.ledger.job.RestoredRuns;
+import io.orgledger.ledger.job.JobRestores;
 import io.orgledger.ledger.job.RunInvoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
@@ -121,12 +121,8 @@ public final class CollectedInvoices {
         .build();
   }
 
-  /**
-   * Stores the kept invoices again in the restored state, with their runs and their usage.
-   *
-   * @param editedJobIds the jobs that were created, edited or cancelled since the target
-   */
-  public void keepInvoices(Transaction transaction, List<String> editedJobIds) {
+  /** Stores the kept invoices again in the restored state, with their runs and their usage. */
+  public void keepInvoices(Transaction transaction, JobRestores jobs) {
     List<Invoice> inserted = new ArrayList<>();
     List<Invoice> removed = new ArrayList<>();
     for (Change change : changes) {
@@ -137,7 +133,7 @@ public final class CollectedInvoices {
         (isKept(change) ? inserted : removed).add(change.current);
       }
     }
-    RestoredRuns.recordRestore(transaction, editedJobIds, inserted, removed);
+    jobs.storeRecords(inserted, removed);
     billUsage(transaction);
   }
 

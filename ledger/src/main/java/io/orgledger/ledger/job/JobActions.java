@@ -62,22 +62,32 @@ final class JobActions {
     } else if (job.hasInvoice()) {
       RunInvoices.issueRunInvoice(transaction, state, toInvoiceRequest(job, scheduledTime));
     } else {
-      enqueueWebhook(transaction, job, scheduledTime, JobPeriods.getNextPeriodTime(state));
+      enqueueWebhook(transaction, job, scheduledTime, state);
     }
   }
 
   private static void enqueueWebhook(
-      Transaction transaction, JobDefinition job, Instant scheduledTime, Instant periodTime) {
+      Transaction transaction, JobDefinition job, Instant scheduledTime, Job state) {
     String payload = job.getWebhookPayloadJson();
-    String cause = "job " + periodTime + " " + job.getId();
-    transaction.enqueue(
-        WEBHOOK_OUTBOX,
-        Deliveries.deriveId(transaction, cause),
-        Webhook.newBuilder()
-            .setTimeMillis(scheduledTime.toEpochMilli())
-            .setJobId(job.getId())
-            .setPayloadJson(payload)
-            .build());
+    String cause = "job " + JobPeriods.getNextPeriodTime(state) + " " + job.getId();
+    String id = Deliveries.deriveId(transaction, cause);
+    boolean isEnqueued =
+        transaction.enqueue(
+            WEBHOOK_OUTBOX,
+            id,
+            Webhook.newBuilder()
+                .setTimeMillis(scheduledTime.toEpochMilli())
+                .setJobId(job.getId())
+                .setPayloadJson(payload)
+                .build());
+    var restored = new RestoredRuns(transaction, state);
+    if (isEnqueued
+        && (restored.mayRepeatEditedRun()
+            || (restored.isRestored() && RepeatedEdits.isNextPeriodMissing(state)))) {
+      // It may have been sent with another id or body. Beyond its maximum age it is parked without
+      // an attempt, so that an operator sends or deletes it.
+      transaction.setFirstAttemptTime(id, Instant.EPOCH.plusSeconds(1));
+    }
   }
 
   private static UsageEvent toEvent(EventAction action, Instant scheduledTime) {

@@ -97,7 +97,7 @@ public final class RunInvoices {
     var restored = new RestoredRuns(transaction, job);
     if (claim != null) {
       invoices.claims.consumeClaim(claim);
-      restored.completeRun(claim.getInvoiceNumber());
+      restored.removeInvoice(claim.getInvoiceNumber());
       // A later invoice for this run is then refused.
       InvoicePeriods.reservePeriodId(transaction, periodId, claim.getInvoiceNumber());
       return;
@@ -115,7 +115,7 @@ public final class RunInvoices {
           periodId,
           "invoice number "
               + keptNumber.getAsLong()
-              + ", which a restore has kept, is that of a run in an undone schedule, and may replace it");
+              + ", which a restore has kept, may have replaced it after an undone edit or cancellation");
     }
     InvoiceDraft.checkRequest(request);
     String id = request.getId();
@@ -125,12 +125,10 @@ public final class RunInvoices {
         id += PERIOD_SUFFIX;
       } while (InvoiceStore.findInvoice(transaction, id) != null);
     }
-    Invoice invoice =
-        InvoiceIssuer.issueInvoice(
-            transaction,
-            request.toBuilder().setId(id).build(),
-            invoices.findUnusedPeriodId(periodTime));
-    restored.completeRun(invoice.getNumber());
+    InvoiceIssuer.issueInvoice(
+        transaction,
+        request.toBuilder().setId(id).build(),
+        invoices.findUnusedPeriodId(periodTime));
   }
 
   /** Fails the next run of {@code job} until a caller's invoice claims it. */
