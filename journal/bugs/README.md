@@ -362,6 +362,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A request's own pages get its write refused (open)](fixed/state/own-pages-refuse-write.md)
 - [A past read ended early after a takeover had given records later times](fixed/state/past-read-ends-at-retimed-record.md)
 - [A transaction within all limits got a saved `limit_exceeded`](fixed/state/point-reads-pin-leaves.md)
+- [A promotion lacked a write that a delayed head put had saved](fixed/state/promotion-lacks-delayed-head-write.md)
 - [A read of a key's history answered twice](fixed/state/read-answers-twice.md)
 - [Continuous restarts starve the checkpoints of large organizations](fixed/state/restarts-starve-large-checkpoints.md)
 - [The upgrade scan skipped a key whose read timed out](fixed/state/scan-skips-timed-out-key.md)
@@ -402,16 +403,19 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: time
 
 - [Timers stopped on keys whose checkpoint was abandoned](fixed/time/abandoned-checkpoint-stops-timers.md)
+- [A past read omitted, and a restore undid, a write that a head had saved](fixed/time/carried-record-loses-its-time.md)
 - [A clock jump at the first upgraded start dropped live request ids](fixed/time/clock-jump-at-first-upgraded-start.md)
 - [A clock jump expired request ids](fixed/time/clock-jump-expires-ids.md)
 - [A clock jump made a key reject current events](fixed/time/clock-jump-raises-floor.md)
 - [An edit kept the old price while the store's clock was ahead](fixed/time/edit-with-store-ahead.md)
+- [The record of a write in a head could precede its event by hours](fixed/time/head-write-precedes-its-event.md)
 - [Ids never expired on a store without a `Date` header](fixed/time/ids-without-date-header.md)
 - [A job with large payloads refused its 33rd due definition](fixed/time/large-due-definitions.md)
 - [A later part lowered `reject_events_before`](fixed/time/later-part-lowers-floor.md)
 - [The repair of a floor let an event apply twice](fixed/time/lowered-floor-applies-twice.md)
 - [A recoverer selected urgent keys by its uncorrected wall clock](fixed/time/offers-use-wall-clock.md)
 - [The provisional time made expired ids match again](fixed/time/provisional-time-revives-ids.md)
+- [A listing omitted events that were saved while a clock was far behind](fixed/time/record-precedes-its-event.md)
 - [One organization's writes stopped the large jobs of others](fixed/time/requests-starve-large-timers.md)
 - [Timers and outbox entries at their documented limits were rejected](fixed/time/scheduled-items-at-limits.md)
 - [A slow store hid a wrong wall clock](fixed/time/slow-store-hides-wrong-clock.md)
@@ -422,4 +426,3 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A holder with a wrong clock collected nothing](fixed/time/webhook-timestamp-of-wrong-clock.md)
 - [A starting replica trusted the wrong clock](fixed/time/wrong-clock-at-startup.md)
 - [One holder's wrong clock had final effects](fixed/time/wrong-holder-clock.md)
-- [A listing omitted events that were saved while a clock was far behind](fixed/time/record-precedes-its-event.md)

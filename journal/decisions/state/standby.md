@@ -98,8 +98,6 @@ The ended round's log lists such a key until an acquire is saved (rules 9 and 49
 
 ## Open
 
-- A replica whose log was sealed before it knew of the standby can still save a head write. A lossy promotion lacks it if the key has had no holder since, although the cut may be later. A lossless one can lack it if the put lands after the promotion has begun, which needs a replica that has neither read `cluster` nor noticed its seal since the registration, or a put delayed for that long. A read of the root after each such put would keep these writes from being acknowledged, and cost every takeover's first write a round trip.
-- The standby's archive has no record of a head write that a promotion has copied, as for an import.
 - A copy waits for a key's time, and blocks the other work on keys. If a replica whose clock and whose store's clock were ahead took an imported key and crashed at once, that lasts until the key's next write.
 - The primary's archive must be readable. A damaged file there stops a standby that has not copied it.
 - Request ids expire in a standby only when their key changes.

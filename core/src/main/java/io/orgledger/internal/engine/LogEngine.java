@@ -330,6 +330,7 @@ public final class LogEngine {
           if (current == null) {
             onSaved.run();
           } else {
+            current.writer().getChanges().getPermits().close();
             commitRoot(onSaved);
           }
         };

@@ -48,7 +48,7 @@ public final class PastValues {
       version = record.getVersion() - 1;
     }
     lastVersion = record.getVersion();
-    lastTime = record.getTime();
+    lastTime = StoredChange.getWriteTime(record);
     for (var entry : record.getEntriesList()) {
       String name = entry.getName();
       if (!values.containsKey(name) && (ranges == null || coversRange(name, name + '\0'))) {

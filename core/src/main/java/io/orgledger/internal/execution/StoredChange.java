@@ -40,7 +40,12 @@ public record StoredChange(ChangeRecord record) implements Change {
 
   @Override
   public Instant getTime() {
-    return toInstant(record.getTime());
+    return toInstant(getWriteTime(record));
+  }
+
+  /** Returns the causal time of the write, which a takeover does not change (safety rule 49). */
+  public static long getWriteTime(ChangeRecord record) {
+    return record.getWriteTime() != 0 ? record.getWriteTime() : record.getTime();
   }
 
   @Override

@@ -22,11 +22,13 @@ import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.Compression;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.time.RetentionPeriods;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class ChangeLog {
   private static final int SMALL_WRITE_BYTES = 4 << 10;
 
   private static final long HEAD_POLL_NANOS = SECONDS.toNanos(1);
+  private static final long PERMIT_POLL_NANOS = SECONDS.toNanos(1);
 
   private final Scheduler scheduler;
   private final HistorySettings settings;
@@ -56,6 +59,7 @@ public final class ChangeLog {
   private final PooledReservation memory;
   private final long maxPendingBytes;
   private final PendingHeads pendingHeads;
+  private final HeadWritePermits permits;
   private final IntervalWriter intervals;
   private final LargeRecordWriter largeRecords;
   private final Metrics.Counter recordCount;
@@ -96,6 +100,7 @@ public final class ChangeLog {
       StoreClient store,
       Uploader.LogConfirmation confirmation,
       Uploader.LogConfirmation intervalConfirmation,
+      Consumer<Runnable> commitRoot,
       MemoryBudget budget,
       Lifetime lifetime,
       Metrics metrics) {
@@ -108,6 +113,7 @@ public final class ChangeLog {
             budget.getAccount("change_records", MemoryBudget.Priority.REQUEST, lifetime));
     maxPendingBytes = Math.min(MAX_PENDING_BYTES, budget.getWorkLimitBytes() / WORK_LIMIT_DIVISOR);
     pendingHeads = new PendingHeads(store);
+    permits = new HeadWritePermits(() -> hasLevel4() && !hasStandby(), commitRoot);
     intervals =
         new IntervalWriter(
             logId,
@@ -136,7 +142,12 @@ public final class ChangeLog {
       return;
     }
     Compression.loadLibrary();
-    var barrier = new Barrier(onStarted);
+    var barrier =
+        new Barrier(
+            () -> {
+              pollPermits();
+              onStarted.run();
+            });
     Runnable onClockSet = barrier.addTask();
     IntervalListing.readLatestTime(
         scheduler,
@@ -149,6 +160,19 @@ public final class ChangeLog {
     new RegistrationCheck(scheduler, store, cluster, settings.retentionMillis())
         .runAfterCheck(barrier.addTask());
     barrier.finishAdding();
+  }
+
+  private void pollPermits() {
+    permits.updateRoot();
+    scheduler.schedule(PERMIT_POLL_NANOS, this::pollPermits);
+  }
+
+  public HeadWritePermits getPermits() {
+    return permits;
+  }
+
+  private boolean hasLevel4() {
+    return store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
   }
 
   private void endInterval() {
@@ -180,7 +204,7 @@ public final class ChangeLog {
   }
 
   private List<Long> listAcknowledgedStandbys() {
-    return recordsWrites() && pendingHeads.getMinTime() == Long.MAX_VALUE
+    return recordsWrites() && permits.isRevoked() && pendingHeads.getMinTime() == Long.MAX_VALUE
         ? Standbys.listIds(cluster.get())
         : List.of();
   }
@@ -215,14 +239,11 @@ public final class ChangeLog {
     }
     CapturedChange change = state.takeChange();
     long previousTime = getPreviousTime(state);
+    long time = takeWriteTime(previousTime, change);
+    state.setChangeTime(time);
     if (change == null) {
-      state.setChangeTime(clock.takeTime(previousTime));
       return onSaved;
     }
-    Request request = change.origin().request();
-    long causeTime = Math.max(previousTime, request == null ? 0 : getCauseTime(request));
-    long time = clock.takeTime(causeTime, change.nowMillis());
-    state.setChangeTime(time);
     if (change.isErasure()) {
       state.setErasureChangeTime();
     }
@@ -239,6 +260,16 @@ public final class ChangeLog {
     openChunk.addTime(time);
     recordCount.increment();
     return countUnsaved(onSaved);
+  }
+
+  /** Returns the causal time of a write, whether a commit or a head saves it (safety rule 46). */
+  private long takeWriteTime(long previousTime, @Nullable CapturedChange change) {
+    if (change == null) {
+      return clock.takeTime(previousTime);
+    }
+    Request request = change.origin().request();
+    return clock.takeTime(
+        Math.max(previousTime, request == null ? 0 : getCauseTime(request)), change.nowMillis());
   }
 
   /**
@@ -313,23 +344,29 @@ public final class ChangeLog {
       return head.getChanges();
     }
     var records = new WireBuffer(0);
-    records.writeBytes(head.getChanges());
-    byte[] carried = records.getArray();
+    byte[] carried = head.getChanges().toByteArray();
     // An import or an earlier release may have written the key until now.
     long time = state.getChangeTime() != 0 ? state.getChangeTime() : clock.takeTime(0);
     for (int offset = 0;
-        offset < records.getLength();
+        offset < carried.length;
         offset += PackedChanges.getLength(carried, offset)) {
       long previousTime = offset == 0 ? PackedChanges.getPreviousTime(carried, 0) : time;
       time = clock.takeTime(time);
-      PackedChanges.setTimes(carried, offset, previousTime, time);
+      int start = records.getLength();
+      if (hasLevel4()) {
+        PackedChanges.copyWithWriteTime(carried, offset, records);
+      } else {
+        records.writeBytes(
+            ByteString.copyFrom(carried, offset, PackedChanges.getLength(carried, offset)));
+      }
+      PackedChanges.setTimes(records.getArray(), start, previousTime, time);
     }
     var round =
         new HeadRound(
             head.getKey().getBytes(UTF_8), Text.computeHash(head.getKey()), head.getRound());
     for (HeadWrite write : writes) {
       long previousTime = time;
-      time = clock.takeTime(previousTime);
+      time = takeWriteTime(previousTime, write.change());
       if (write.change() != null) {
         int start = records.getLength();
         PackedChanges.writeRecord(
@@ -393,8 +430,8 @@ public final class ChangeLog {
 
   /** Adds the records of all batches so far that are not archived, and the known loss epoch. */
   public void fillRoot(Root.Builder root) {
-    intervals.fillRoot(root);
     root.setLossEpochMillis(cluster.get().getLossyRestoreMillis());
+    intervals.fillRoot(root.setAllowsHeadWrites(permits.isInNextRoot()));
   }
 
   /** Runs {@code callback} once a run may save the writes so far. */

@@ -1,5 +1,6 @@
 package io.orgledger.internal.history;
 
+import io.orgledger.internal.execution.StoredChange;
 import io.orgledger.internal.proto.ChangeRecord;
 
 /**
@@ -20,11 +21,23 @@ public record KeyRange(
   /** Returns the rest of this range after {@code record}. */
   public KeyRange skipRecord(ChangeRecord record) {
     return new KeyRange(
-        record.getVersion(), lastVersion, record.getTime(), endTime, /* followsRecord= */ true);
+        record.getVersion(),
+        lastVersion,
+        StoredChange.getWriteTime(record),
+        endTime,
+        /* followsRecord= */ true);
   }
 
   public KeyRange withAfterTime(long time) {
     return new KeyRange(afterVersion, lastVersion, time, endTime, /* followsRecord= */ false);
+  }
+
+  /**
+   * A carried record's write precedes its time in the archive, by which reads find it (rule 49).
+   */
+  boolean includesRecord(ChangeRecord record) {
+    long writeTime = StoredChange.getWriteTime(record);
+    return record.getVersion() <= lastVersion && writeTime > afterTime && writeTime <= endTime;
   }
 
   /** Returns whether no write up to {@code latest} can be in this range. */

@@ -1,6 +1,7 @@
 package io.orgledger.internal.history;
 
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.execution.StoredChange;
 import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
@@ -83,7 +84,7 @@ final class KeyRead {
 
   private static boolean isLastRecord(KeyPosition latest, KeyRange range, ChangeRecord record) {
     return record.getVersion() >= Math.min(range.lastVersion(), latest.version())
-        || record.getTime() >= range.endTime();
+        || StoredChange.getWriteTime(record) >= range.endTime();
   }
 
   /** Reads the runs, and then the closed records of all logs. */
@@ -215,7 +216,7 @@ final class KeyRead {
         return;
       }
       previous = record;
-      if (record.getVersion() <= range.lastVersion() && record.getTime() <= range.endTime()) {
+      if (range.includesRecord(record)) {
         records.add(record);
       }
     }

@@ -125,6 +125,22 @@ public final class PackedChanges {
     endRecord(start, isErasure, output);
   }
 
+  /**
+   * Appends the record at {@code offset}, with a time of its write that outlasts {@link #setTimes}.
+   */
+  static void copyWithWriteTime(byte[] bytes, int offset, WireBuffer output) {
+    int start = output.getLength();
+    output.writeBytes(UnsafeByteOperations.unsafeWrap(bytes, offset, getLength(bytes, offset)));
+    try {
+      if (decodeRecord(bytes, offset).getWriteTime() == 0) {
+        output.writeVarintField(ChangeRecord.WRITE_TIME_FIELD_NUMBER, getTime(bytes, offset));
+        endRecord(start, isErasure(bytes, offset), output);
+      }
+    } catch (CorruptObjectException reportedByItsReaders) {
+      // The copy stays as it is.
+    }
+  }
+
   private static int beginRecord(Round round, long version, WireBuffer output) {
     int start = output.allocateBytes(HEADER_BYTES);
     LONGS.set(output.getArray(), start, round.getKeyHash());

@@ -83,9 +83,8 @@ public final class HeadWriter {
      * Returns the pins of that write if it has missed a page, and null otherwise.
      */
     public @Nullable PagePins runWrites(List<Call> calls) {
-      // Only the custodian's offers bring a record from a head to a log (safety rule 49).
       if (changes.recordsWrites()
-          && (!next.hasCustodian() || !changes.admitsWrite(0) || changes.hasStandby())) {
+          && (!next.hasPermit() || !changes.admitsWrite(0) || changes.hasStandby())) {
         return null;
       }
       long firstNanos = scheduler.getNanos();

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Inspects and ends the logs of a primary. */
 final class PrimaryLogs {
@@ -60,20 +61,25 @@ final class PrimaryLogs {
 
   /** Passes on those of {@code logIds} that can still save a write. */
   void findOpenLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
-    Set<Long> openLogIds = new HashSet<>();
+    findLogs(logIds, root -> root.getState() == LogState.LOG_STATE_OPEN, callback);
+  }
+
+  /** Passes on those of {@code logIds} whose root matches {@code filter}. */
+  void findLogs(List<Long> logIds, Predicate<Root> filter, Consumer<Set<Long>> callback) {
+    Set<Long> matchingLogIds = new HashSet<>();
     runForEach(
         logIds,
         (logId, onRead) ->
             sealer.readRoot(
                 logId,
                 stored -> {
-                  if (stored.root().getState() == LogState.LOG_STATE_OPEN) {
-                    openLogIds.add(logId);
+                  if (filter.test(stored.root())) {
+                    matchingLogIds.add(logId);
                   }
                   onRead.run();
                 },
                 replication::fail),
-        () -> callback.accept(openLogIds));
+        () -> callback.accept(matchingLogIds));
   }
 
   /**

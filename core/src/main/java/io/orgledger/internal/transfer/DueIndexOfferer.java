@@ -179,6 +179,7 @@ final class DueIndexOfferer {
         key,
         offer.entry.getRound(),
         /* isUrgent= */ true,
+        /* allowsHeadWrites= */ false,
         /* deltas= */ null);
   }
 

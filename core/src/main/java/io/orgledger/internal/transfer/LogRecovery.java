@@ -477,7 +477,13 @@ final class LogRecovery {
     entry.successorLogId = placement.findTargetLogId(entry.keyHash);
     retransmitter.startRepeats(entry);
     sender.sendOffer(
-        entry.successorLogId, logId, entry.getKey(), entry.round, isUrgent(entry), deltas);
+        entry.successorLogId,
+        logId,
+        entry.getKey(),
+        entry.round,
+        isUrgent(entry),
+        image != null && image.getRoot().getAllowsHeadWrites(),
+        deltas);
   }
 
   private boolean isUrgent(Entry entry) {

@@ -40,6 +40,7 @@ final class RecoveryOfferSender {
       String key,
       long round,
       boolean isUrgent,
+      boolean allowsHeadWrites,
       @Nullable List<Delta> deltas) {
     if (successorLogId == 0) {
       return;
@@ -50,7 +51,8 @@ final class RecoveryOfferSender {
             .setRound(round)
             .setLogId(logId)
             .setCustodianLogId(custodianLogId)
-            .setUrgent(isUrgent);
+            .setUrgent(isUrgent)
+            .setAllowsHeadWrites(allowsHeadWrites);
     if (deltas != null && fitsOffer(deltas.stream().mapToLong(Delta::getSerializedSize).sum())) {
       builder.setHasRecords(true).addAllDeltas(deltas).setResendsRecords(resendsRecords);
     }

@@ -3,12 +3,15 @@ package io.orgledger.testkit.audit;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.internal.execution.StoredChange;
 import io.orgledger.internal.history.ChangeBlocks;
 import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.history.PackedChanges;
 import io.orgledger.internal.proto.ChangeCatalog;
 import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -38,7 +41,15 @@ public final class ArchiveAudit {
       Stream.generate(Partition::new).limit(HistoryNames.PARTITION_COUNT).toList();
   private final Set<String> createdNames = new HashSet<>();
 
-  private record Summary(long time, int contentHash) {}
+  private final Map<Write, Long> headTimesByWrite = new HashMap<>();
+
+  private record Write(String key, long round, long version) {
+    Write(ChangeRecord record) {
+      this(record.getKey(), record.getRound(), record.getVersion());
+    }
+  }
+
+  private record Summary(long time, long writeTime, int contentHash) {}
 
   private static final class Partition {
     HistoryManifest manifest = HistoryManifest.getDefaultInstance();
@@ -64,6 +75,12 @@ public final class ArchiveAudit {
 
   public HistoryManifest getManifest(int partition) {
     return partitions.get(partition).manifest;
+  }
+
+  /** Like {@link #getTime}, but before any takeover carried the record (safety rule 49). */
+  public long getWriteTime(String key, long version) {
+    Summary summary = summariesByKey.getOrDefault(key, Map.of()).get(version);
+    return summary == null ? 0 : summary.writeTime();
   }
 
   /** Returns the time of a write whose record an interval object has had, or 0. */
@@ -97,6 +114,13 @@ public final class ArchiveAudit {
     }
   }
 
+  /** Notes the times that the first head with each record gives it. */
+  void auditHead(String name, Head head) throws CorruptObjectException {
+    for (ChangeRecord record : PackedChanges.decodeRecords(name, head.getChanges().toByteArray())) {
+      headTimesByWrite.putIfAbsent(new Write(record), record.getTime());
+    }
+  }
+
   private static int parsePartition(String name) {
     return name.startsWith(ObjectNames.HISTORY_PREFIX)
         ? Character.digit(name.charAt(ObjectNames.HISTORY_PREFIX.length()), 16)
@@ -114,7 +138,14 @@ public final class ArchiveAudit {
         version);
     dependencies.auditArchivedRecord(key, version);
     Map<Long, Summary> summaries = summariesByKey.computeIfAbsent(key, unused -> new HashMap<>());
-    var summary = new Summary(record.getTime(), record.toByteString().hashCode());
+    var summary =
+        new Summary(
+            record.getTime(), StoredChange.getWriteTime(record), record.toByteString().hashCode());
+    check(
+        summary.writeTime() == headTimesByWrite.getOrDefault(new Write(record), record.getTime()),
+        "rule 49: key=%s: version %d has lost the time of its write",
+        key,
+        version);
     Summary earlier = summaries.putIfAbsent(version, summary);
     check(
         earlier == null || earlier.equals(summary),

@@ -75,6 +75,12 @@ public final class StandbyAudit {
           head.getNewWriteCount() == 0 || !acknowledgedLogIds.contains(head.getLogId()),
           "rule 53: key=%s: a head saves writes, although its log knows of a standby",
           head.getKey());
+      check(
+          head.getNewWriteCount() == 0
+              || progress == null
+              || progress.getPhase().compareTo(StandbyProgress.Phase.PHASE_FOLLOWING) < 0,
+          "rule 53: key=%s: a head saves writes, although the standby follows",
+          head.getKey());
     } else if (interval != null && !Uploader.isPlaceholder(current.body())) {
       if (interval.getStandbyIdsCount() > 0) {
         acknowledgedLogIds.add(interval.getLogId());

@@ -176,7 +176,9 @@ public final class StoreAudit {
     try {
       if (name.startsWith(ObjectNames.HEAD_PREFIX)) {
         checkEtagIsNew(name, current);
-        auditHead(ObjectFormat.HEAD.decode(name, current.body(), Head.parser()));
+        Head head = ObjectFormat.HEAD.decode(name, current.body(), Head.parser());
+        auditHead(head);
+        history.auditHead(name, head);
       } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
         auditMarker(name);
       } else if (ArchiveAudit.isHistoryName(name)) {

@@ -174,8 +174,8 @@ public final class ArchiveCheck {
           }
           long afterVersion = random.nextLong(latest.version());
           long lastVersion = afterVersion + 1 + random.nextInt(20);
-          long afterTime = audit.getArchive().getTime(key, afterVersion);
-          long endTime = audit.getArchive().getTime(key, lastVersion);
+          long afterTime = audit.getArchive().getWriteTime(key, afterVersion);
+          long endTime = audit.getArchive().getWriteTime(key, lastVersion);
           KeyRange range =
               afterTime > 0 && endTime > 0 && random.nextBoolean()
                   ? KeyRange.ofTimes(afterTime, endTime)

@@ -61,7 +61,7 @@ public final class PastReadCheck {
     String key = keys.get(random.nextInt(1 + random.nextInt(keys.size())));
     long savedVersion = audit.getSavedVersion(key);
     long version = savedVersion - random.nextLong(1 + random.nextLong(1 + savedVersion));
-    long time = audit.getArchive().getTime(key, version);
+    long time = audit.getArchive().getWriteTime(key, version);
     PastPoint point =
         time > 0 && random.nextBoolean()
             ? PastPoint.ofTime(StoredChange.toInstant(time))
@@ -72,9 +72,8 @@ public final class PastReadCheck {
         (result, failure) -> {
           pendingCount--;
           if (result != null) {
-            // A takeover can give the records in a head later times (rule 49).
             check(
-                result.version() == version || audit.getArchive().getTime(key, version) != time,
+                result.version() == version,
                 "history: key=%s: a read of version %d at %s has version %d",
                 key,
                 version,

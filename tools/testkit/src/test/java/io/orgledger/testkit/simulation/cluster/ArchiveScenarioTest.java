@@ -184,6 +184,7 @@ class ArchiveScenarioTest {
     scenario.saveWrites(entryPoint, 1);
     assertThat(scenario.getHead().getNewWriteCount()).isEqualTo(1);
     assertThat(scenario.audit.isListed(successor.getLogId(), KEY)).isFalse();
+    long savedTime = MILLISECONDS.toMicros(entryPoint.getProcess().getWallMillis() + 1000);
 
     successor.getProcess().crash();
     scenario.store.heal();
@@ -197,6 +198,12 @@ class ArchiveScenarioTest {
     assertThat(readRecords(KeyRange.ofVersions(0, 3)))
         .extracting(ChangeRecord::getRound)
         .containsExactly(1L, 2L, 3L);
+    assertThat(readRecords(KeyRange.ofTimes(0, savedTime)))
+        .extracting(ChangeRecord::getVersion)
+        .containsExactly(1L, 2L);
+    assertThat(readRecords(KeyRange.ofTimes(savedTime, Long.MAX_VALUE)))
+        .extracting(ChangeRecord::getVersion)
+        .containsExactly(3L);
   }
 
   @Test

@@ -126,6 +126,25 @@ class PastReadScenarioTest {
   }
 
   @Test
+  void recordInHeadFollowsTimestampOfItsRequestWhileStoreClockIsBehind() {
+    scenario = new Scenario(ClusterSettings.DEFAULT.withHistory(ArchiveScenarioTest.SMALL_FILES));
+    scenario.store.jumpClock(Duration.ofDays(-14));
+    SimulatedReplica holder = scenario.startReplica("a");
+    SimulatedReplica successor = scenario.startReplica("b");
+    reader = new SimulatedHistory(scenario.world, scenario.audit, "past-reader").getReader();
+    Instant minTime = Instant.ofEpochMilli(scenario.world.getWallMillis()).minusSeconds(3601);
+    scenario.saveWrite(
+        holder,
+        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 10, /* timestamped= */ false));
+
+    holder.getProcess().crash();
+    scenario.saveWrites(successor, 1);
+
+    assertThat(scenario.getHead().getNewWriteCount()).isEqualTo(1);
+    assertThat(listChanges(ChangeRange.ofVersionsAfter(0).withAfterTime(minTime))).hasSize(1);
+  }
+
+  @Test
   void listingOfManyPagesOutlastsTimeoutOfRead() {
     SimulatedReplica holder = startCluster(ClusterSettings.DEFAULT);
     scenario.store.addRule(

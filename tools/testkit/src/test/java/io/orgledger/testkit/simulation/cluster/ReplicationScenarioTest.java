@@ -14,6 +14,7 @@ import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.Promotion;
 import io.orgledger.internal.standby.ReplicationSettings;
@@ -102,7 +103,7 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void promotesWithHeadWriteThatLandsAfterFirstCopy() {
+  void copiesKeysOnlyAfterDelayedHeadWriteThatFollowsSealedLog() {
     SimulatedReplica taker = scenario.startReplica("b");
     world.runFor(POLL_INTERVAL);
     HeldRequest headPut = holdHeadPut(taker);
@@ -114,7 +115,7 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void promotesWithDelayedHeadWriteOfKeyThatOpenLogHasReleased() {
+  void copiesKeysOnlyAfterDelayedHeadWriteThatFollowsOffer() {
     String preferredName =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> "joiner-" + index)
@@ -122,15 +123,19 @@ class ReplicationScenarioTest {
             .findFirst()
             .orElseThrow();
     world.runFor(POLL_INTERVAL);
-    // An offer would start the takeover before the write arrives.
+    // The write arrives during the release, and so follows the offer.
     world
         .getNetwork()
-        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
+        .setDropFilter(
+            (source, target, message) -> {
+              if (message.getOwnership().getReservingGrantsCount() > 0) {
+                world.schedule(Duration.ofMillis(5).toNanos(), () -> scenario.submitWrite(holder));
+              }
+              return false;
+            });
     SimulatedReplica taker = scenario.cluster.startReplica(preferredName, preferredName);
     HeldRequest headPut = holdHeadPut(taker);
-    world.waitUntil(() -> !holder.holdsKey(KEY), TIMEOUT);
-    scenario.submitWrite(taker);
-    scenario.waitUntil(headPut::isCaptured);
+    world.waitUntil(headPut::isCaptured, TIMEOUT);
     blockHeadRequests("a");
 
     checkPromotionAfterDelayedPut(taker, headPut, LogState.LOG_STATE_OPEN);
@@ -151,7 +156,7 @@ class ReplicationScenarioTest {
             request.clientAddress().equals(replica.getAddress()) && request.isPut(HEAD_NAME));
   }
 
-  /** Seals the log of {@code taker} before the registration, and lands its put after the copy. */
+  /** Seals the log of {@code taker} before the registration, and lands its put long after it. */
   private void checkPromotionAfterDelayedPut(
       SimulatedReplica taker, HeldRequest headPut, LogState custodianState) {
     long custodianLogId = holder.getLogId();
@@ -160,17 +165,55 @@ class ReplicationScenarioTest {
     blockHeadRequests("c");
     scenario.startReplica("c");
     scenario.waitForLogState(taker.getLogId(), LogState.LOG_STATE_SEALED);
-    startReplicator();
-    assertThat(readStandbyVersion()).isEqualTo(1);
+    Replicator replicator = launchReplicator();
+    world.runFor(Duration.ofMinutes(2));
+    assertThat(replicator.getProgress().getPhase())
+        .as("rule 53: the phase")
+        .isEqualTo(Phase.PHASE_REGISTERED);
     headPut.release();
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
-    world.runFor(POLL_INTERVAL);
     assertThat(scenario.audit.getRoot(custodianLogId).getState()).isEqualTo(custodianState);
 
-    Promotion.Report report = promoteStandby();
-
-    assertThat(report.origin().getIsLossy()).isFalse();
+    scenario.store.heal();
+    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
     assertThat(readStandbyVersion()).as("rule 53: the standby's version").isEqualTo(2);
+    assertThat(promoteStandby().origin().getIsLossy()).isFalse();
+  }
+
+  @Test
+  void savesNoWriteInHeadOfReplicaThatKnowsOfNoStandby() {
+    SimulatedReplica taker = scenario.startReplica("b");
+    startReplicator();
+    // Until its next poll, this replica knows as little as one that was fenced before the
+    // registration.
+    taker.setClusterRecord(recordBeforeRegistration);
+    holder.getProcess().crash();
+    scenario.saveWrites(taker, 1);
+
+    assertThat(scenario.getHead().getNewWriteCount()).as("rule 53: writes in the head").isZero();
+  }
+
+  @Test
+  void permitsNoHeadWriteInLogOfReplicaThatReadClusterBeforeRegistration() {
+    startReplicator();
+    SimulatedReplica joiner = scenario.cluster.startReplica("b", "b");
+    world.waitUntil(joiner::isReady, TIMEOUT);
+    world.runFor(Duration.ofMillis(500));
+
+    assertThat(scenario.audit.getRoot(joiner.getLogId()).getAllowsHeadWrites())
+        .as("rule 53: the root's permit")
+        .isFalse();
+  }
+
+  @Test
+  void copiesKeysOfStoppedFleet() {
+    world.runFor(POLL_INTERVAL.multipliedBy(2));
+    holder.drain(Duration.ofSeconds(5));
+    scenario.waitUntil(() -> !holder.getProcess().isAlive());
+
+    startReplicator();
+
+    assertThat(readStandbyVersion()).isEqualTo(1);
   }
 
   @Test
@@ -235,6 +278,11 @@ class ReplicationScenarioTest {
   }
 
   private void startReplicator() {
+    Replicator replicator = launchReplicator();
+    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
+  }
+
+  private Replicator launchReplicator() {
     SimulatedProcess process = world.startProcess("replicator");
     var replicator =
         new Replicator(
@@ -247,7 +295,7 @@ class ReplicationScenarioTest {
             /* onFrozen= */ () -> {},
             Assertions::fail);
     process.execute(replicator::start);
-    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
+    return replicator;
   }
 
   private Promotion.Report promoteStandby() {

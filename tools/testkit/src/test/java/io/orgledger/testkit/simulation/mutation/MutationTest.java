@@ -34,7 +34,7 @@ class MutationTest {
   // -Dmutants=true after a change to a safety rule or a checker
   // (journal/decisions/testing/simulator.md).
   @ParameterizedTest(name = "{0}")
-  @MethodSource("io.orgledger.testkit.simulation.mutation.Mutant#loadAll")
+  @MethodSource("selectMutants")
   @EnabledIfSystemProperty(named = "mutants", matches = "true")
   @Execution(ExecutionMode.CONCURRENT)
   void catchesMutant(Mutant mutant, @TempDir Path outputDirectory) throws Exception {
@@ -45,6 +45,12 @@ class MutationTest {
         expectSeedFailure(mutant, loader);
       }
     }
+  }
+
+  /** {@code -DmutantNames=REGEX} selects the mutants whose names have a match. */
+  static List<Mutant> selectMutants() throws IOException {
+    Pattern names = Pattern.compile(System.getProperty("mutantNames", ""));
+    return Mutant.loadAll().stream().filter(mutant -> names.matcher(mutant.name()).find()).toList();
   }
 
   /** {@code scenario} is {@code Class#method}, optionally with one boolean in parentheses. */
