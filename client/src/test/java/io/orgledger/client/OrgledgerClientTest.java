@@ -6,6 +6,7 @@ import static io.orgledger.internal.proto.Response.Status.STATUS_UNAVAILABLE;
 import static io.orgledger.internal.proto.Response.Status.STATUS_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
@@ -17,13 +18,19 @@ import io.orgledger.api.WriteResult;
 import io.orgledger.api.WriteResult.Status;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.placement.View;
+import io.orgledger.internal.proto.ClientFrame;
 import io.orgledger.internal.proto.PrefetchHint;
+import io.orgledger.internal.proto.ReplicaFrame;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.ClientAccess.Level;
+import io.orgledger.internal.tcp.Connection;
+import io.orgledger.internal.tcp.Transport;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,14 +39,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+/** The testkit's {@code ClientTimeoutTest} has the cases that depend on time. */
 @Timeout(30)
 @Tag("slow")
 class OrgledgerClientTest {
@@ -86,27 +93,6 @@ class OrgledgerClientTest {
         .isTrue();
     assertThat(client.query("org", query, largeInput + "x").get().errorCode())
         .isEqualTo(ErrorCodes.LIMIT_EXCEEDED);
-  }
-
-  @Test
-  void backsOffAtTheOwnerAfterRefusalsForOverload() throws Exception {
-    OrgledgerClient client = startCluster(3);
-    client.submit(createWrite("org"), LONG_TIMEOUT).get();
-    List<Long> refusingLogIds = new CopyOnWriteArrayList<>();
-    for (ScriptedReplica replica : replicas) {
-      replica.handler =
-          (request, callback) -> {
-            refusingLogIds.add(replica.member.logId());
-            callback.accept(
-                Messages.createError(
-                    Response.Status.STATUS_UNAVAILABLE, ErrorCodes.OVERLOADED, "queue is full"));
-          };
-    }
-
-    var result = client.submit(createWrite("org"), Duration.ofSeconds(2)).get();
-
-    assertThat(result.errorCode()).isEqualTo(ErrorCodes.OVERLOADED);
-    assertThat(refusingLogIds).hasSizeBetween(2, 5).containsOnly(findOwnerId("org"));
   }
 
   @Test
@@ -165,28 +151,24 @@ class OrgledgerClientTest {
     Response conflict = Messages.createError(STATUS_REJECTED, ErrorCodes.ID_CONFLICT, "");
     Response duplicate = Response.newBuilder().setStatus(STATUS_DUPLICATE).build();
 
-    assertThat(runScript(client, LONG_TIMEOUT, unavailable, rejected)).isEqualTo(Status.REJECTED);
-    assertThat(runScript(client, LONG_TIMEOUT, unknown, rejected, unavailable, duplicate))
+    assertThat(runScript(client, unavailable, rejected)).isEqualTo(Status.REJECTED);
+    assertThat(runScript(client, unknown, rejected, unavailable, duplicate))
         .isEqualTo(Status.DUPLICATE);
-    assertThat(runScript(client, LONG_TIMEOUT, unknown, conflict)).isEqualTo(Status.REJECTED);
-    assertThat(runScript(client, SHORT_TIMEOUT, unknown, rejected)).isEqualTo(Status.UNKNOWN);
-    assertThat(runScript(client, SHORT_TIMEOUT, unknown, unavailable)).isEqualTo(Status.UNKNOWN);
-    // An attempt that is open at the deadline makes the result unknown. After this refusal, retries
-    // start only at multiples of 250 ms, and so none starts just before it.
-    Response overloaded = Messages.createError(STATUS_UNAVAILABLE, ErrorCodes.OVERLOADED, "");
-    assertThat(runScript(client, Duration.ofMillis(490), overloaded)).isEqualTo(Status.UNAVAILABLE);
-    replicas.get(0).handler = (request, callback) -> {};
-    assertThat(submitWrite(client, "org", SHORT_TIMEOUT).status()).isEqualTo(Status.UNKNOWN);
+    assertThat(runScript(client, unknown, conflict)).isEqualTo(Status.REJECTED);
   }
 
   @Test
   void reportsUnavailableIfNoReplicaWasReached() throws Exception {
     ScriptedReplica replica = startReplica("127.0.0.1", "secret", OPEN_ACCESS);
     replica.loop.close();
-    WriteResult<String> result = submitWrite(createClient(replica, ""), "org", SHORT_TIMEOUT);
+    OrgledgerClient client = createClient(replica, "");
 
-    assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
-    assertThat(result.errorMessage()).contains(replica.member.address());
+    // The message names the address once the client has learned that the connection failed.
+    WriteResult<String> result;
+    do {
+      result = submitWrite(client, "org", SHORT_TIMEOUT);
+      assertThat(result.status()).isEqualTo(Status.UNAVAILABLE);
+    } while (!result.errorMessage().contains(replica.member.address()));
   }
 
   @Test
@@ -344,13 +326,18 @@ class OrgledgerClientTest {
             "secret",
             new ClientAccess("api", "admin", request -> levels.get(request.getOperation())));
 
-    assertThat(getErrorCodes(createClient(replica, "api")))
-        .containsExactly("", "forbidden", "unsupported_command");
-    assertThat(getErrorCodes(createClient(replica, "admin")))
-        .containsExactly("", "", "unsupported_command");
-    assertThat(getErrorCodes(createClient(replica, "wrong")))
+    assertThat(getErrorCodes(createClient(replica, "api"), "echo", "erase"))
+        .containsExactly("", "forbidden");
+    assertThat(getErrorCodes(createClient(replica, "admin"), "echo", "erase"))
+        .containsExactly("", "");
+    for (String token : List.of("api", "admin")) {
+      Response response = sendAttempt(replica, token, "internal");
+      assertThat(response.getStatus()).isEqualTo(STATUS_UNAVAILABLE);
+      assertThat(response.getErrorCode()).isEqualTo(ErrorCodes.UNSUPPORTED_COMMAND);
+    }
+    assertThat(getErrorCodes(createClient(replica, "wrong"), "echo", "erase", "internal"))
         .containsOnly(OrgledgerClient.UNAUTHENTICATED);
-    assertThat(getErrorCodes(createClient(replica, "")))
+    assertThat(getErrorCodes(createClient(replica, ""), "echo", "erase", "internal"))
         .containsOnly(OrgledgerClient.UNAUTHENTICATED);
   }
 
@@ -365,57 +352,86 @@ class OrgledgerClientTest {
   @Test
   void refusesRequestsPastThePendingLimit() throws Exception {
     ScriptedReplica replica = startReplica("127.0.0.1", "secret", OPEN_ACCESS);
-    replica.handler = (request, callback) -> {};
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    replica.handler =
+        (request, callback) ->
+            release.thenRunAsync(
+                () -> callback.accept(replica.createSuccess(request)), replica.loop);
     try (OrgledgerClient client =
         OrgledgerClient.newBuilder()
             .addSeed(replica.member.address())
             .setMaxPendingBytes(1)
             .build()) {
       CompletableFuture<WriteResult<String>> pending =
-          client.submit(createWrite("org"), SHORT_TIMEOUT);
+          client.submit(createWrite("org"), LONG_TIMEOUT);
       assertThat(submitWrite(client, "org", LONG_TIMEOUT).errorCode())
           .isEqualTo(OrgledgerClient.OVERLOADED);
+      release.complete(null);
       pending.get();
-      replica.handler = (request, callback) -> callback.accept(replica.createSuccess(request));
       assertThat(submitWrite(client, "org", LONG_TIMEOUT).status()).isEqualTo(Status.SAVED);
     }
   }
 
   /** Answers the attempts of one write with {@code responses}, the last of which repeats. */
-  private Status runScript(OrgledgerClient client, Duration timeout, Response... responses)
-      throws Exception {
+  private Status runScript(OrgledgerClient client, Response... responses) throws Exception {
     List<Request> attempts = new CopyOnWriteArrayList<>();
     replicas.get(0).handler =
         (request, callback) -> {
           attempts.add(request);
           callback.accept(responses[Math.min(attempts.size(), responses.length) - 1]);
         };
-    Status status = submitWrite(client, "org", timeout).status();
+    Status status = submitWrite(client, "org", LONG_TIMEOUT).status();
     assertThat(attempts)
         .hasSizeGreaterThanOrEqualTo(responses.length)
         .containsOnly(attempts.get(0));
     return status;
   }
 
-  private static List<String> getErrorCodes(OrgledgerClient client) {
-    return List.of("echo", "erase", "internal").stream()
-        .map(
-            name ->
-                client
-                    .submit(
-                        Write.of("org", RequestId.random(), createCommand(name), ""),
-                        name.equals("internal") ? SHORT_TIMEOUT : LONG_TIMEOUT)
-                    .join())
-        .map(OrgledgerClientTest::getLastErrorCode)
+  private static List<String> getErrorCodes(OrgledgerClient client, String... commandNames) {
+    return Stream.of(commandNames)
+        .map(name -> Write.of("org", RequestId.random(), createCommand(name), ""))
+        .map(write -> client.submit(write, LONG_TIMEOUT).join().errorCode())
         .toList();
   }
 
-  /** A refused write ends as unknown if one of its retries is open at the deadline. */
-  private static String getLastErrorCode(WriteResult<String> result) {
-    Matcher lastAttempt = Pattern.compile("last attempt: (\\w+):").matcher(result.errorMessage());
-    return result.status() == Status.UNKNOWN && lastAttempt.find()
-        ? lastAttempt.group(1)
-        : result.errorCode();
+  /**
+   * Returns the replica's response to one attempt, which a client would retry until its timeout.
+   */
+  private static Response sendAttempt(ScriptedReplica replica, String token, String commandName)
+      throws Exception {
+    var response = new CompletableFuture<Response>();
+    var listener =
+        new Connection.Listener<ReplicaFrame>() {
+          @Override
+          public ReplicaFrame decodeFrame(byte[] frame) throws IOException {
+            return ReplicaFrame.parseFrom(frame);
+          }
+
+          @Override
+          public void onMessage(ReplicaFrame frame) {
+            frame.getResponsesList().forEach(response::complete);
+          }
+
+          @Override
+          public void onClosed(Connection.CloseCause cause, String reason) {
+            response.completeExceptionally(new IOException(reason));
+          }
+        };
+    Write<String> write = Write.of("org", RequestId.random(), createCommand(commandName), "");
+    ClientFrame frame =
+        ClientFrame.newBuilder()
+            .addAttemptIds(1)
+            .addTimeoutsMillis((int) LONG_TIMEOUT.toMillis())
+            .addRequests(Messages.encodeWrite(write))
+            .build();
+    EventLoop loop = new EventLoop(response::completeExceptionally);
+    try {
+      Transport transport = new Transport(loop, ByteString.copyFromUtf8(token), null);
+      loop.execute(() -> transport.connect(replica.member.address(), listener).send(frame));
+      return response.get();
+    } finally {
+      loop.close();
+    }
   }
 
   private OrgledgerClient startCluster(int replicaCount) throws Exception {

@@ -31,7 +31,9 @@ public final class Call {
   /** The attempt whose failure causes a retry. Earlier attempts can still bring a result. */
   long currentAttemptId = NO_ATTEMPT;
 
+  long admissionNanos;
   long firstAttemptNanos;
+  long lastAttemptNanos;
   int failureCount;
 
   /** Whether the latest failure was a refusal for overload, and the number of such refusals. */
@@ -71,8 +73,20 @@ public final class Call {
     if (failureCount == 0 && openAttemptCount == 0) {
       firstAttemptNanos = nowNanos;
     }
+    lastAttemptNanos = nowNanos;
     currentAttemptId = attemptId;
     openAttemptCount++;
+  }
+
+  /**
+   * Returns whether an attempt at {@code nowNanos} could still be open at the deadline, and so turn
+   * "not applied" into "unknown". The first half of a timeout always allows attempts.
+   */
+  boolean isTooLateForAttempt(long nowNanos, long marginNanos) {
+    long remainingNanos = deadlineNanos - nowNanos;
+    return remainingNanos < Math.min(marginNanos, nowNanos - admissionNanos)
+        && request.getKind() == Request.Kind.KIND_WRITE
+        && !mayBeApplied();
   }
 
   /** Records the end of an attempt, and returns whether {@code response} is definitive. */

@@ -126,7 +126,9 @@ final class CallTable {
       calls = submittedCalls;
       submittedCalls = new ArrayList<>();
     }
+    long nowNanos = loop.getNanos();
     for (Call call : calls) {
+      call.admissionNanos = nowNanos;
       call.tableIndex = pendingCalls.size();
       pendingCalls.add(call);
       trackDeadline(call);

@@ -96,6 +96,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private long reportedFingerprint;
   private long fetchedFingerprint;
   private long lastFrameNanos;
+  private long connectNanos;
+
+  /** The shortest time in which this connection has opened, or has answered an attempt. */
+  private long roundTripNanos;
 
   ReplicaLink(String address, Scheduler loop, Connector connector, Router router) {
     this.address = address;
@@ -168,11 +172,16 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       waitingCalls.add(call);
       return;
     }
+    long marginNanos = RESPONSE_MARGIN_NANOS + roundTripNanos;
+    // The replica gets at least half of the remaining time, and a round trip must fit in the rest.
+    if (call.isTooLateForAttempt(nowNanos, marginNanos + roundTripNanos)) {
+      return;
+    }
     long attemptId = router.allocateAttemptId();
     call.startAttempt(attemptId, nowNanos);
     callsByAttemptId.put(attemptId, call);
     long remainingNanos = call.deadlineNanos - nowNanos;
-    long timeoutNanos = Math.max(remainingNanos / 2, remainingNanos - RESPONSE_MARGIN_NANOS);
+    long timeoutNanos = Math.max(remainingNanos / 2, remainingNanos - marginNanos);
     long maxTimeoutNanos = MAX_ATTEMPT_NANOS * (call.failureCount + 1);
     ClientFrame.Builder currentBatch =
         getBatch()
@@ -260,6 +269,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       return;
     }
     lastFrameNanos = loop.getNanos();
+    roundTripNanos = Math.min(roundTripNanos, lastFrameNanos - connectNanos);
     silentTickCount = 0;
     updateReceivedBytes();
     unansweredBytes = 0;
@@ -273,7 +283,14 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       router.mergeView(ClientProtocol.decodeView(frame.getView()));
     }
     for (int index = 0; index < frame.getResponsesCount(); index++) {
-      finishAttempt(frame.getAttemptIds(index), frame.getResponses(index));
+      long attemptId = frame.getAttemptIds(index);
+      Call call = callsByAttemptId.remove(attemptId);
+      if (call != null) {
+        if (call.currentAttemptId == attemptId) {
+          roundTripNanos = Math.min(roundTripNanos, lastFrameNanos - call.lastAttemptNanos);
+        }
+        router.handleResponse(call, attemptId, frame.getResponses(index));
+      }
     }
     transitionTo(State.READY);
     router.handleFrame(this);
@@ -327,6 +344,8 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
 
   private void openConnection() {
     connection = connector.connect(address, this);
+    connectNanos = loop.getNanos();
+    roundTripNanos = Long.MAX_VALUE;
     receivedBytes = 0;
     silentTickCount = 0;
     unansweredBytes = 0;
