@@ -91,6 +91,12 @@ public final class Transactions {
 
   /** Checks everything that does not depend on the organization's state. */
   public static TransactionRequest checkRequest(TransactionRequest request) {
+    checkStructure(request);
+    checkValues(request);
+    return request;
+  }
+
+  private static void checkStructure(TransactionRequest request) {
     Rejections.checkLimit(
         "conditions", request.getConditionsCount(), MAX_ELEMENT_COUNT, "elements");
     Rejections.checkLimit(
@@ -109,13 +115,17 @@ public final class Transactions {
       if (!operation.hasEvent()) {
         Identifiers.checkIdentifier("name", operation.getName());
       }
+    }
+  }
+
+  private static void checkValues(TransactionRequest request) {
+    for (EntryOperation operation : request.getOperationsList()) {
       if (operation.hasPutJson()) {
         JsonTexts.checkJson("value", operation.getPutJson());
       }
       // Last, since a message keeps the form that was read last, and all later steps need bytes.
       Rejections.checkLimit("value", operation.getPutJsonBytes().size(), MAX_VALUE_BYTES, "bytes");
     }
-    return request;
   }
 
   /** Past reads decode only the inputs of version 2, so they would lack an event's properties. */
@@ -129,11 +139,18 @@ public final class Transactions {
 
   private static TransactionResult applyTransaction(
       Transaction transaction, TransactionRequest request) {
-    checkRequest(request);
+    checkStructure(request);
     List<String> replacedNames = listReplacedNames(request);
     transaction.prefetch(listReadNames(request, replacedNames));
-    checkConditions(transaction, request.getConditionsList());
-    readOldValues(transaction, replacedNames);
+    RejectedException failure = findFailedCondition(transaction, request.getConditionsList());
+    if (failure == null) {
+      readOldValues(transaction, replacedNames);
+    }
+    // After the reads: each page miss repeats the command, and 8 MB take 30 ms to check.
+    checkValues(request);
+    if (failure != null) {
+      throw failure;
+    }
     TransactionResult.Builder result = TransactionResult.newBuilder();
     for (EntryOperation operation : request.getOperationsList()) {
       String name = operation.getName();
@@ -184,8 +201,9 @@ public final class Transactions {
     return names;
   }
 
-  /** Reports the first failed condition. Decodes each entry once, since it may have 8 MiB. */
-  private static void checkConditions(StateView view, List<Condition> conditions) {
+  /** Returns the first failed condition. Decodes each entry once, since it may have 8 MiB. */
+  private static @Nullable RejectedException findFailedCondition(
+      StateView view, List<Condition> conditions) {
     Map<String, List<Integer>> indexesByName = new LinkedHashMap<>();
     for (int index = 0; index < conditions.size(); index++) {
       indexesByName
@@ -210,10 +228,7 @@ public final class Transactions {
         }
       }
     }
-
-    if (failure != null) {
-      throw failure;
-    }
+    return failure;
   }
 
   private static boolean isSatisfied(
