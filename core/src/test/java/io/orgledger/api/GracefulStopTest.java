@@ -19,9 +19,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+/** The testkit's {@code DrainTimeoutScenarioTest} measures the drains, in virtual time. */
 @Timeout(60)
 @Tag("slow")
 class GracefulStopTest {
+  private static final int BELOW_DEFAULT_DRAIN_SECONDS = 15;
   private static final Duration HOUR = Duration.ofHours(1);
   private static final Outbox<Long, Long> PAYMENTS =
       Outbox.of(
@@ -73,11 +75,12 @@ class GracefulStopTest {
   }
 
   @Test
+  @Timeout(BELOW_DEFAULT_DRAIN_SECONDS)
   void makesAnAttemptThatOutlastsTheDrainDueAtOnce() {
     startAttempt();
     addSuccessor();
 
-    assertThat(measureDrain(Duration.ofSeconds(3))).isLessThan(Duration.ofMillis(3200));
+    replica.drain(Duration.ofSeconds(3));
 
     waitUntil("the second attempt is saved", () -> readStoredSum(cluster, "acme") == 700);
     assertThat(deliveries).extracting(Delivery::attempt).containsExactly(1, 2);
@@ -125,6 +128,7 @@ class GracefulStopTest {
   }
 
   @Test
+  @Timeout(BELOW_DEFAULT_DRAIN_SECONDS)
   void endsTheDrainAtItsTimeoutWhileTheSuccessorIsBlocked() throws InterruptedException {
     saveToAllKeys(replica, COLLECT, 1L);
     var blocked = new CountDownLatch(1);
@@ -143,10 +147,12 @@ class GracefulStopTest {
     Replica successor = addSuccessor();
     save(successor, "acme", COLLECT, 1L);
     // A store query runs on the protocol thread of the reader's replica.
-    var unused = successor.getStoreReader().query("absent", blockingQuery, Empty.INSTANCE);
+    var blockedQuery = successor.getStoreReader().query("absent", blockingQuery, Empty.INSTANCE);
     blocked.await();
     try {
-      assertThat(measureDrain(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(1300));
+      replica.drain(Duration.ofSeconds(1));
+
+      assertThat(blockedQuery).isNotDone();
     } finally {
       release.complete(null);
     }
@@ -159,11 +165,5 @@ class GracefulStopTest {
 
   private Replica addSuccessor() {
     return cluster.addReplica(builder -> builder.addApplication(application));
-  }
-
-  private Duration measureDrain(Duration timeout) {
-    long startNanos = System.nanoTime();
-    replica.drain(timeout);
-    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 }

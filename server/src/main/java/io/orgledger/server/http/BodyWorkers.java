@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +41,25 @@ public final class BodyWorkers implements AutoCloseable {
   private static final long SHARED_PERIOD_NANOS = MILLISECONDS.toNanos(1000);
 
   private final HttpMemory memory;
+  private final LongSupplier clock;
+  private final LongConsumer sleeper;
   private final SizeClass batches;
   private final SizeClass medium;
   private final SizeClass large;
-  private volatile long smallRequestNanos = System.nanoTime() - SHARED_PERIOD_NANOS;
+  private volatile long smallRequestNanos;
 
   private record SizeClass(Account account, ExecutorService executor) {}
 
   public BodyWorkers(HttpMemory memory, int threadCount) {
+    this(memory, threadCount, System::nanoTime, LockSupport::parkNanos);
+  }
+
+  /** {@code clock} returns monotonic nanoseconds, and {@code sleeper} blocks for nanoseconds. */
+  BodyWorkers(HttpMemory memory, int threadCount, LongSupplier clock, LongConsumer sleeper) {
     this.memory = memory;
+    this.clock = clock;
+    this.sleeper = sleeper;
+    smallRequestNanos = clock.getAsLong() - SHARED_PERIOD_NANOS;
     batches = createSizeClass("batch", threadCount);
     medium = createSizeClass("medium", threadCount);
     large = createSizeClass("large", /* threadCount= */ 1);
@@ -62,25 +74,25 @@ public final class BodyWorkers implements AutoCloseable {
         .executor()
         .execute(
             () -> {
-              long startNanos = System.nanoTime();
+              long startNanos = clock.getAsLong();
               runWithMemory(sizeClass.account(), parsingBytes, handler, refusal);
-              LockSupport.parkNanos(
+              sleeper.accept(
                   Math.min(
                       MAX_PAUSE_NANOS,
-                      getPauseFactor(sizeClass) * (System.nanoTime() - startNanos)));
+                      getPauseFactor(sizeClass) * (clock.getAsLong() - startNanos)));
             });
   }
 
   /** Notes a request that a burst of values would delay. Rarely writes, so event loops share it. */
   void recordSmallRequest() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.getAsLong();
     if (nowNanos - smallRequestNanos > SHARED_PERIOD_NANOS / 10) {
       smallRequestNanos = nowNanos;
     }
   }
 
   private int getPauseFactor(SizeClass sizeClass) {
-    if (!sizeClass.equals(batches) && System.nanoTime() - smallRequestNanos < SHARED_PERIOD_NANOS) {
+    if (!sizeClass.equals(batches) && clock.getAsLong() - smallRequestNanos < SHARED_PERIOD_NANOS) {
       return SHARED_PAUSE_FACTOR;
     }
     // Even without other requests, large bodies would pile up in the core.

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.orgledger.internal.base.MemoryBudget;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,19 +29,48 @@ class BodyWorkersTest {
 
   @Test
   void pausesBetweenValuesButNotBatchesWhileThereAreSmallRequests() throws Exception {
-    var valueStartNanos = new CompletableFuture<Long>();
-    var batchStartNanos = new CompletableFuture<Long>();
-    workers.recordSmallRequest();
-    long startNanos = System.nanoTime();
+    var nowNanos = new AtomicLong();
+    var pauses = new LinkedBlockingQueue<Duration>();
+    Runnable handler = () -> nowNanos.addAndGet(40_000_000);
+    try (var pacedWorkers =
+        new BodyWorkers(memory, 1, nowNanos::get, nanos -> pauses.add(Duration.ofNanos(nanos)))) {
+      pacedWorkers.recordSmallRequest();
 
-    for (boolean isBatch : new boolean[] {false, true}) {
-      var next = isBatch ? batchStartNanos : valueStartNanos;
-      workers.runHandler(100_000, isBatch, () -> LockSupport.parkNanos(40_000_000), () -> {});
-      workers.runHandler(100_000, isBatch, () -> next.complete(System.nanoTime()), () -> {});
+      pacedWorkers.runHandler(100_000, /* isBatch= */ false, handler, () -> {});
+      assertThat(pauses.take()).isEqualTo(Duration.ofMillis(250));
+      pacedWorkers.runHandler(100_000, /* isBatch= */ true, handler, () -> {});
+      assertThat(pauses.take()).isZero();
+
+      nowNanos.addAndGet(1_000_000_000);
+      pacedWorkers.runHandler(100_000, /* isBatch= */ false, handler, () -> {});
+      assertThat(pauses.take()).isZero();
     }
+  }
 
-    assertThat(valueStartNanos.get() - startNanos).isGreaterThan(250_000_000);
-    assertThat(batchStartNanos.get()).isLessThan(valueStartNanos.get());
+  @Test
+  void runsABatchButNoValueDuringThePauseAfterAValue() throws Exception {
+    var paused = new Semaphore(0);
+    var resumed = new CompletableFuture<Void>();
+    var startedBodies = new LinkedBlockingQueue<String>();
+    LongConsumer sleeper =
+        nanos -> {
+          paused.release();
+          resumed.join();
+        };
+    try (var pacedWorkers = new BodyWorkers(memory, 1, () -> 0, sleeper)) {
+      pacedWorkers.runHandler(100_000, /* isBatch= */ false, () -> {}, () -> {});
+      paused.acquire();
+
+      pacedWorkers.runHandler(
+          100_000, /* isBatch= */ false, () -> startedBodies.add("value"), () -> {});
+      pacedWorkers.runHandler(
+          100_000, /* isBatch= */ true, () -> startedBodies.add("batch"), () -> {});
+
+      assertThat(startedBodies.take()).isEqualTo("batch");
+      assertThat(startedBodies).isEmpty();
+      resumed.complete(null);
+      assertThat(startedBodies.take()).isEqualTo("value");
+    }
   }
 
   @Test
