@@ -36,7 +36,14 @@ final class BenchDeployTest {
 
     List<String> events =
         JSON.readTree(resultFile.toFile()).at("/timeline/events").findValuesAsText("kind");
-    assertThat(events.subList(0, events.indexOf("READY"))).filteredOn("TERM"::equals).hasSize(2);
+    // The host decides which replacement is faster. RollingDeployOverlapTest forces the overlap.
+    assertThat(events).filteredOn("TERM"::equals).hasSizeGreaterThanOrEqualTo(2);
+    int stoppedCount = 0;
+    for (String kind : events) {
+      stoppedCount += kind.equals("TERM") ? 1 : kind.equals("READY") ? -1 : 0;
+      assertThat(stoppedCount).as("replicas being replaced in %s", events).isBetween(0, 2);
+    }
+    assertThat(stoppedCount).isZero();
     assertThat(report.at("/deploy/drain_moves").asInt()).isPositive();
     assertThat(report.at("/latency_ms/drain_handoff/count").asInt()).isPositive();
     // The filter of a day's request ids has 15 KB, and every move reads it.

@@ -17,19 +17,39 @@ public enum FaultTarget {
   /** A replica that saves a segment within this time is a stream writer. */
   static final Duration SAMPLE_DURATION = Duration.ofMillis(500);
 
+  private static final int MAX_SAMPLE_COUNT = 10;
+
+  /** Returns the segment count of each replica. */
+  interface SegmentCounts {
+    List<Long> fetchCounts() throws IOException;
+  }
+
   /** Returns {@code replicas}, with those of this kind first. */
   List<ServerProcess> sortReplicas(List<ServerProcess> replicas)
       throws IOException, InterruptedException {
-    if (this == ANY) {
-      return replicas;
-    }
-    List<Long> earlierCounts = fetchSegmentCounts(replicas);
-    Thread.sleep(SAMPLE_DURATION.toMillis());
-    return sortReplicas(replicas, earlierCounts, fetchSegmentCounts(replicas));
+    return this == ANY
+        ? replicas
+        : sampleReplicas(replicas, () -> fetchSegmentCounts(replicas), SAMPLE_DURATION);
   }
 
-  <T> List<T> sortReplicas(List<T> replicas, List<Long> earlierCounts, List<Long> laterCounts)
-      throws IOException {
+  /** Repeats a sample that shows no target, since a stall stops the streams for a moment. */
+  <T> List<T> sampleReplicas(List<T> replicas, SegmentCounts counts, Duration sampleDuration)
+      throws IOException, InterruptedException {
+    List<Long> earlierCounts = counts.fetchCounts();
+    for (int sampleCount = 0; sampleCount < MAX_SAMPLE_COUNT; sampleCount++) {
+      Thread.sleep(sampleDuration.toMillis());
+      List<Long> laterCounts = counts.fetchCounts();
+      List<T> sortedReplicas = sortReplicas(replicas, earlierCounts, laterCounts);
+      if (!sortedReplicas.isEmpty()) {
+        return sortedReplicas;
+      }
+      earlierCounts = laterCounts;
+    }
+    throw new IOException("no replica matches --fault-target " + this);
+  }
+
+  /** Returns an empty list if no replica is of this kind. */
+  <T> List<T> sortReplicas(List<T> replicas, List<Long> earlierCounts, List<Long> laterCounts) {
     List<T> targets = new ArrayList<>();
     List<T> others = new ArrayList<>();
     for (int index = 0; index < replicas.size(); index++) {
@@ -37,7 +57,7 @@ public enum FaultTarget {
       (isWriter == (this == WRITER) ? targets : others).add(replicas.get(index));
     }
     if (targets.isEmpty()) {
-      throw new IOException("no replica matches --fault-target " + this);
+      return targets;
     }
     targets.addAll(others);
     return targets;

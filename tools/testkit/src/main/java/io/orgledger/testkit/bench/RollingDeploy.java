@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +18,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Replaces local replicas, oldest first, at a fixed interval. Replacements overlap, so a slow drain
@@ -43,16 +45,27 @@ final class RollingDeploy {
   /** Begins replacements until {@code endNanos}, and returns their events when all have ended. */
   List<ReplicaEvent> replaceUntil(Scenario scenario, Duration interval, long endNanos)
       throws IOException, InterruptedException {
-    Queue<ServerProcess> idleReplicas = new ArrayDeque<>(cluster.getReplicas());
+    runReplacements(
+        cluster.getReplicas(),
+        oldest -> () -> replaceReplica(scenario, oldest),
+        interval,
+        endNanos);
+    return events;
+  }
+
+  /** {@code replacer} creates the task that replaces a replica and returns the new one. */
+  static <T> void runReplacements(
+      List<T> replicas, Function<T, Callable<T>> replacer, Duration interval, long endNanos)
+      throws IOException, InterruptedException {
+    Queue<T> idleReplicas = new ArrayDeque<>(replicas);
     int maxRunningCount = Math.max(1, idleReplicas.size() / 2);
     ExecutorService executor = Executors.newCachedThreadPool();
-    CompletionService<ServerProcess> replacements = new ExecutorCompletionService<>(executor);
+    CompletionService<T> replacements = new ExecutorCompletionService<>(executor);
     try {
       int runningCount = 0;
       for (long stepNanos = EpochClock.getNanos(); stepNanos < endNanos; ) {
         EpochClock.sleepUntil(stepNanos);
-        ServerProcess oldest = idleReplicas.remove();
-        replacements.submit(() -> replaceReplica(scenario, oldest));
+        replacements.submit(replacer.apply(idleReplicas.remove()));
         if (++runningCount == maxRunningCount) {
           idleReplicas.add(replacements.take().get());
           runningCount--;
@@ -62,7 +75,6 @@ final class RollingDeploy {
       for (; runningCount > 0; runningCount--) {
         replacements.take().get();
       }
-      return events;
     } catch (ExecutionException e) {
       throw new IOException(e.getMessage(), e);
     } finally {

@@ -3,7 +3,7 @@ package io.orgledger.testkit.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +12,7 @@ final class FaultTargetTest {
   private static final List<Long> EARLIER_COUNTS = List.of(900L, 10L, 0L);
 
   @Test
-  void sortsReplicasByTheirRecentSegments() throws IOException {
+  void sortsReplicasByTheirRecentSegments() {
     List<Long> laterCounts = List.of(900L, 35L, 0L);
 
     assertThat(FaultTarget.WRITER.sortReplicas(REPLICAS, EARLIER_COUNTS, laterCounts))
@@ -22,9 +22,17 @@ final class FaultTargetTest {
   }
 
   @Test
+  void repeatsASampleInWhichNoReplicaSavedASegment() throws Exception {
+    var counts = List.of(EARLIER_COUNTS, EARLIER_COUNTS, List.of(900L, 35L, 0L)).iterator();
+
+    assertThat(FaultTarget.WRITER.sampleReplicas(REPLICAS, counts::next, Duration.ZERO))
+        .containsExactly("writer", "former", "holder");
+  }
+
+  @Test
   void failsWithoutMatchingReplica() {
     assertThatThrownBy(
-            () -> FaultTarget.WRITER.sortReplicas(REPLICAS, EARLIER_COUNTS, EARLIER_COUNTS))
+            () -> FaultTarget.WRITER.sampleReplicas(REPLICAS, () -> EARLIER_COUNTS, Duration.ZERO))
         .hasMessage("no replica matches --fault-target writer");
   }
 }
