@@ -8,6 +8,8 @@
  * version is archived unsaved or with two times, and times grow with versions. Each MUTANT_* macro removes one rule, and must fail.
  */
 #define MAX_TIME 3
+/* A carried record takes one time of log 1, which then needs a further interval to archive it. */
+#define TIME_LIMIT (MAX_TIME + (log == 1 && is_carried))
 #define NEVER 9
 #define MIN(left, right) ((left) < (right) -> (left) : (right))
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
@@ -101,7 +103,7 @@ proctype interval_writer(byte log) {
   bool has_write;
   do
   :: atomic {
-      log_state[log] == OPEN && clock[log] < MAX_TIME ->
+      log_state[log] == OPEN && clock[log] < TIME_LIMIT ->
       take_time(log, 0, time);
       has_write = is_in_root[log];
 #ifndef MUTANT_ARCHIVES_UNSAVED_WRITE
