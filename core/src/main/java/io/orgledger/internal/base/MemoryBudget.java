@@ -362,11 +362,22 @@ public final class MemoryBudget {
      * small items of the same work do not count, since the waiter itself may hold them.
      */
     private boolean isFirstLoadGranted(long itemBytes) {
-      Account small = smallItems;
-      long otherBytes = reservedBytes.get() - (small == null ? 0 : small.getHeldBytes());
+
       return (priority == Priority.LOAD || priority == Priority.HISTORY_READ)
           && heldBytes.get() == 0
-          && (itemBytes <= workLimitBytes || otherBytes <= workLimitBytes);
+          && (itemBytes <= workLimitBytes || getOtherBytes() <= workLimitBytes);
+    }
+
+    /** Reads of the history may all wait for one account, with their results in another. */
+    private long getOtherBytes() {
+      long byteCount = reservedBytes.get();
+      for (Account account : accounts) {
+        if (account == smallItems
+            || (priority == Priority.HISTORY_READ && account.priority == priority)) {
+          byteCount -= account.getHeldBytes();
+        }
+      }
+      return byteCount;
     }
 
     /** Adds {@code addedBytes} for an item whose whole size is {@code itemBytes}. */

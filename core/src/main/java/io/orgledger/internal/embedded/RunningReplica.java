@@ -173,7 +173,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
             () ->
                 StoreWorkers.open(
                     DirectHistoryReader.SETTINGS,
-                    memory.getAccount("history_results", MemoryBudget.Priority.LOAD),
+                    memory.getAccount("history_results", MemoryBudget.Priority.HISTORY_READ),
                     (historyLoop, index) ->
                         adapters
                             .openSecondaryAdapters()

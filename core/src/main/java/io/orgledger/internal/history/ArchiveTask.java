@@ -38,7 +38,7 @@ final class ArchiveTask {
   final StoreClient store;
 
   /** Closed when the task fails or finishes. */
-  final ArchiveMemory memory;
+  private final ArchiveMemory memory;
 
   private final Lifetime lifetime = new Lifetime();
   private final Consumer<Failure> onFailure;
@@ -94,6 +94,38 @@ final class ArchiveTask {
         store,
         memory.createChild(),
         failure -> fail(failure.isStale(), failure.reason()));
+  }
+
+  /** Returns a task on {@code source} that shares the memory, failure and end of this one. */
+  ArchiveTask createSourceTask(StoreClient source) {
+    return new ArchiveTask(
+        scheduler,
+        source.createScopedClient(store::isActive),
+        memory,
+        failure -> fail(failure.isStale(), failure.reason()));
+  }
+
+  /** Runs {@code next} once the step's reservation has grown. Only its first bytes wait. */
+  void reserveStep(long byteCount, Runnable next) {
+    memory.step.reserveBytes(byteCount, next);
+  }
+
+  /** Enlarges the step's reservation to {@code byteCount}, for memory that exists already. */
+  void coverStep(long byteCount) {
+    memory.step.coverBytes(byteCount);
+  }
+
+  void releaseStep() {
+    memory.step.release();
+  }
+
+  /** Like {@link #reserveStep}. Nothing may wait for a step until they are released. */
+  void reserveLargeRecords(long byteCount, Runnable next) {
+    memory.largeRecords.reserveBytes(byteCount, next);
+  }
+
+  void releaseLargeRecords() {
+    memory.largeRecords.release();
   }
 
   /** Returns the limit of the decompressed records that a merge of {@code sourceCount} keeps. */

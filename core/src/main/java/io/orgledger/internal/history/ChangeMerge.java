@@ -70,7 +70,7 @@ final class ChangeMerge {
         unused -> {
           if (isStarved) {
             // A source needs a whole stored block, which can exceed its range.
-            task.memory.step.coverBytes(
+            task.coverStep(
                 sources.stream().mapToLong(ChangeSource::getHeapBytes).sum()
                     + task.getOpenBytes(sources.size()));
           }

@@ -131,7 +131,7 @@ final class ChangeSource {
                   .flatMap(source -> source.files.stream())
                   .mapToLong(ChangeFile::getBlocksLength)
                   .sum();
-          task.memory.step.reserveBytes(
+          task.reserveStep(
               2 * Math.min(storedBytes, 2L * totalRangeBytes) + task.getOpenBytes(sources.size()),
               () -> task.invoke(callback, sources));
         });

@@ -25,6 +25,7 @@ public final class InboxWindow {
   private final ArchiveTask task;
   private final ArchiveTask inboxTask;
   private final HistorySettings settings;
+  private final ArchiveMemory memory;
   private final StoredManifest inbox;
   private final ChangeRun window;
   private final long appliedTime;
@@ -62,7 +63,7 @@ public final class InboxWindow {
       ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
       StoredManifest absent = StoredManifest.ofAbsent(partition);
       absent.reload(
-          RunCopy.createSourceTask(task, inboxStore),
+          task.createSourceTask(inboxStore),
           inbox -> {
             inbox.checkEndTime(INBOX_DESCRIPTION, progress.getInboxEndTime());
             absent.reload(
@@ -88,7 +89,7 @@ public final class InboxWindow {
         Consumer<@Nullable InboxWindow> callback,
         Consumer<CopyFailure> onFailure) {
       ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
-      ArchiveTask inboxTask = RunCopy.createSourceTask(task, inboxStore);
+      ArchiveTask inboxTask = task.createSourceTask(inboxStore);
       StoredManifest.ofAbsent(partition)
           .reload(
               inboxTask,
@@ -113,6 +114,7 @@ public final class InboxWindow {
                           task,
                           inboxTask,
                           settings,
+                          memory,
                           inbox,
                           window.toBuilder().setEndTime(endTime).build(),
                           appliedTime));
@@ -125,6 +127,7 @@ public final class InboxWindow {
       ArchiveTask task,
       ArchiveTask inboxTask,
       HistorySettings settings,
+      ArchiveMemory memory,
       StoredManifest inbox,
       ChangeRun window,
       long appliedTime) {
@@ -132,6 +135,7 @@ public final class InboxWindow {
     this.task = task;
     this.inboxTask = inboxTask;
     this.settings = settings;
+    this.memory = memory;
     this.inbox = inbox;
     this.window = window;
   }
@@ -157,7 +161,7 @@ public final class InboxWindow {
         createFilter(window),
         READ_AHEAD_BYTES,
         sources ->
-            task.memory.step.reserveBytes(
+            task.reserveStep(
                 RecordCollector.HEAP_FACTOR * pageBytes,
                 new PageReader(sources, pageBytes, consumer, onRead)::startPage));
   }
@@ -184,7 +188,7 @@ public final class InboxWindow {
     }
 
     void startPage() {
-      task.memory.largeRecords.release();
+      task.releaseLargeRecords();
       fillPage(new ArrayList<>(), pageBytes);
     }
 
@@ -220,8 +224,8 @@ public final class InboxWindow {
 
   /** Adds the records that the standby's archive lacks. Their erasures are then pending there. */
   public void archiveRecords(Runnable onArchived) {
-    task.memory.largeRecords.release();
-    task.memory.step.release();
+    task.releaseLargeRecords();
+    task.releaseStep();
     StoredManifest.ofAbsent(inbox.partition())
         .reload(
             task,
@@ -262,10 +266,10 @@ public final class InboxWindow {
    * @param expiryMillis the epoch time from which the retention counts back, or 0 if unknown
    */
   public void maintainArchive(long expiryMillis, Metrics metrics, Runnable onMaintained) {
-    task.memory.step.release();
+    task.releaseStep();
     var maintainer =
         new PartitionMaintainer(
-            inbox.partition(), task.scheduler, task.store, settings, task.memory, metrics);
+            inbox.partition(), task.scheduler, task.store, settings, memory, metrics);
     maintainer.runPass(
         new IntervalListing(List.of(), Set.of(), /* maxTime= */ 0),
         expiryMillis,

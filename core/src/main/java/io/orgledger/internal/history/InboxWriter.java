@@ -63,7 +63,7 @@ public final class InboxWriter {
           task.finish();
           callback.accept(position);
         };
-    var step = new Step(task, RunCopy.createSourceTask(task, primary), listing.listing, onShipped);
+    var step = new Step(task, task.createSourceTask(primary), listing.listing, onShipped);
     loadInbox(
         task,
         progress.getInboxEndTime(),

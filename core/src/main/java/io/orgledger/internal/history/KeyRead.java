@@ -136,8 +136,8 @@ final class KeyRead {
                 .listRanges(task, file, onListed),
         rangeLists -> {
           rangeLists.forEach(ranges::addRanges);
-          task.memory.step.release();
-          task.memory.step.reserveBytes(
+          task.releaseStep();
+          task.reserveStep(
               ranges.hasRanges() ? ranges.estimateHeapBytes() + task.getOpenBytes(1) : 0,
               () -> scanRanges(() -> scanFiles(files.subList(count, files.size()), next)));
         });
@@ -173,7 +173,7 @@ final class KeyRead {
       finishLastPage();
       return;
     }
-    task.memory.step.release();
+    task.releaseStep();
     var tailRange =
         new PartitionTail.Range(scannedTime, latest.getMaxTime(), PartitionTail.MAX_TAIL_BYTES);
     PartitionTail.load(
@@ -194,7 +194,7 @@ final class KeyRead {
   }
 
   private void scanLog(Root root) {
-    task.memory.step.release();
+    task.releaseStep();
     LogTail.openSources(
         task,
         listing.intervals(),
@@ -237,7 +237,7 @@ final class KeyRead {
           resolved -> {
             if (callback.receiveResult(new ArchiveResult.KeyRecords(resolved, isComplete))
                 && !isComplete) {
-              task.memory.largeRecords.release();
+              task.releaseLargeRecords();
               next.run();
             }
           });

@@ -53,12 +53,12 @@ final class LargeRecords {
    */
   static void resolveReferences(
       ArchiveTask task, List<ChangeRecord> records, ArchiveTask.Callback<List<ChangeRecord>> next) {
-    task.memory.largeRecords.release();
+    task.releaseLargeRecords();
     measureReferences(
         task,
         records,
         measured ->
-            task.memory.largeRecords.reserveBytes(
+            task.reserveLargeRecords(
                 estimateHeapBytes(measured),
                 () ->
                     mapReferences(
@@ -111,14 +111,14 @@ final class LargeRecords {
   private static void copyObject(
       ArchiveTask sourceTask, ChangeRecord reference, ManifestUpdate update, Runnable onCopied) {
     String name = HistoryNames.getLargeRecordName(reference);
-    ArchiveMemory memory = update.task.memory.createChild();
+    ArchiveTask subtask = update.task.createSubtask();
     Runnable onStored =
         () -> {
-          memory.close();
+          subtask.finish();
           onCopied.run();
         };
     // An upload whose put is rejected reads the stored object.
-    memory.largeRecords.reserveBytes(
+    subtask.reserveLargeRecords(
         RETAINED_COPY_COUNT * MemoryBudget.getArrayBytes(reference.getReferencedLength()),
         () ->
             sourceTask.readContent(

@@ -76,7 +76,7 @@ final class LogTail {
             task.compute(
                 () -> openRoot(root, filter),
                 source ->
-                    task.memory.step.reserveBytes(
+                    task.reserveStep(
                         source.getHeapBytes(),
                         () ->
                             task.invoke(

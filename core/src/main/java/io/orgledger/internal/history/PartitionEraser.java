@@ -59,7 +59,7 @@ final class PartitionEraser {
         eraser.addErasure(erasure);
       }
     }
-    update.task.memory.step.reserveBytes(
+    update.task.reserveStep(
         (long) HEAP_BYTES_PER_STEP_BYTE * settings.stepBytes(),
         () -> eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied)));
   }

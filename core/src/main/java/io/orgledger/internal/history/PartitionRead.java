@@ -120,7 +120,7 @@ final class PartitionRead {
           sources.addAll(
               tail.openSources(
                   filter.withTimes(Math.max(afterTime, manifest.getEndTime()), tail.endTime())));
-          task.memory.step.reserveBytes(
+          task.reserveStep(
               sources.isEmpty()
                   ? 0
                   : RecordCollector.HEAP_FACTOR * Math.min(maxBytes, Integer.MAX_VALUE),

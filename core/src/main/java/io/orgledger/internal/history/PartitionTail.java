@@ -138,7 +138,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
     }
     int selectedBytes = rangeBytes;
     long storedBytes = sumRanges.applyAsLong(rangeBytes);
-    task.memory.step.reserveBytes(
+    task.reserveStep(
         storedBytes + Math.min(storedBytes, maxBytes) + task.getOpenBytes(intervals.size()),
         () -> callback.accept(selectedBytes));
   }

@@ -6,7 +6,6 @@ import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,15 +24,6 @@ final class RunCopy {
     this.sourceTask = sourceTask;
     this.update = update;
     this.settings = settings;
-  }
-
-  /** Returns a task on {@code store} that shares the memory, failure and end of {@code target}. */
-  static ArchiveTask createSourceTask(ArchiveTask target, StoreClient store) {
-    return new ArchiveTask(
-        target.scheduler,
-        store.createScopedClient(target.store::isActive),
-        target.memory,
-        failure -> target.fail(failure.isStale(), failure.reason()));
   }
 
   /**

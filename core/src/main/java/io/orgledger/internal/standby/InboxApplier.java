@@ -112,13 +112,9 @@ final class InboxApplier {
   static InboxWindow.Reader createReader(Replication replication) {
     StandbyProgress progress = replication.getProgress();
     HistorySettings history = replication.settings.history();
-    return new InboxWindow.Reader(
-        replication.scheduler,
-        replication.createStandbyClient(),
-        replication.createInboxClient(),
+    return replication.createInboxReader(
         progress.getRetentionMillis() == 0
             ? history
-            : history.withRetentionMillis(progress.getRetentionMillis()),
-        replication.applyingMemory);
+            : history.withRetentionMillis(progress.getRetentionMillis()));
   }
 }

@@ -147,12 +147,8 @@ final class PartitionFinisher {
           .resetPartition(onClosed);
       return;
     }
-    new InboxWriter(
-            partition,
-            replication.scheduler,
-            store,
-            replication.settings.history(),
-            replication.shippingMemory)
+    replication
+        .createInboxWriter(partition, store)
         .closeInbox(
             onClosed,
             failure ->

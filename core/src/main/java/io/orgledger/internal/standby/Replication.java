@@ -8,6 +8,9 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.ScopedScheduler;
 import io.orgledger.internal.history.ArchiveMemory;
 import io.orgledger.internal.history.CopyFailure;
+import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.history.InboxWindow;
+import io.orgledger.internal.history.InboxWriter;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyProgress;
@@ -36,8 +39,8 @@ final class Replication {
   final ReplicationSettings settings;
 
   // These have separate budgets, since a copy keeps its window's memory until the cut advances.
-  final ArchiveMemory shippingMemory;
-  final ArchiveMemory applyingMemory;
+  private final ArchiveMemory shippingMemory;
+  private final ArchiveMemory applyingMemory;
 
   private final ObjectStore standbyStore;
   private final @Nullable ObjectStore primaryStore;
@@ -97,6 +100,15 @@ final class Replication {
 
   StoreClient createInboxClient() {
     return createClient(new InboxStore(standbyStore));
+  }
+
+  InboxWriter createInboxWriter(int partition, StoreClient store) {
+    return new InboxWriter(partition, scheduler, store, settings.history(), shippingMemory);
+  }
+
+  InboxWindow.Reader createInboxReader(HistorySettings history) {
+    return new InboxWindow.Reader(
+        scheduler, createStandbyClient(), createInboxClient(), history, applyingMemory);
   }
 
   StoreClient createPrimaryClient() {

@@ -33,13 +33,7 @@ final class Shipper {
                     replication.settings.getSectionCacheBytes()));
     for (int partition : partitions) {
       writers.put(
-          partition,
-          new InboxWriter(
-              partition,
-              replication.scheduler,
-              replication.createInboxClient(),
-              replication.settings.history(),
-              replication.shippingMemory));
+          partition, replication.createInboxWriter(partition, replication.createInboxClient()));
     }
   }
 

@@ -22,6 +22,23 @@ class MemoryBudgetTest {
   private final Account checkpoints = budget.getAccount("checkpoints", Priority.RECLAIM);
 
   @Test
+  void grantsOversizedHistoryReadWhileWaitingReadsHoldTheLimit() {
+    var smallBudget = new MemoryBudget(8 << 20);
+    long byteCount = 2 * smallBudget.getWorkLimitBytes();
+    smallBudget
+        .getAccount("results", MemoryBudget.Priority.HISTORY_READ)
+        .createReservation()
+        .resize(byteCount);
+    MemoryBudget.Account records =
+        smallBudget.getAccount("records", MemoryBudget.Priority.HISTORY_READ);
+
+    records.reserveAsync(byteCount, Runnable::run, reservation -> {});
+    records.reserveAsync(byteCount, Runnable::run, reservation -> {});
+
+    assertThat(records.getHeldBytes()).isEqualTo(byteCount);
+  }
+
+  @Test
   void grantsSmallReservationsAfterLargeOnesAreRefused() {
     fillAccount(requests, MEGABYTE);
 
