@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,8 @@ import java.util.function.Consumer;
 public final class MemorySoakRun implements AutoCloseable {
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(5);
   private static final int READER_COUNT = 8;
-  private static final int HEAVY_ORG_COUNT = 16;
+  private static final int HEAVY_ORG_COUNT = 2;
+  private static final int LARGE_VALUE_COUNT = 64;
   private static final int SMALL_ORG_COUNT = 2000;
   private static final int LARGE_VALUE_BYTES = 6_000_000;
   private static final long PAUSE_MILLIS = 1000;
@@ -60,13 +62,14 @@ public final class MemorySoakRun implements AutoCloseable {
     checkStandby();
     faults.injectFaults();
     printProgress("injected the faults");
+    readLargeValues();
     startLoads(4, this::sendLargeEvents);
     startLoads(1, this::sendSmallEvents);
-    startLoads(2, random -> putValue(random, 20_000));
+    startLoads(2, random -> putValue(random, drawHeavyOrg(random), 20_000));
     startLoads(
         1,
         random -> {
-          putValue(random, LARGE_VALUE_BYTES);
+          putValue(random, drawHeavyOrg(random), LARGE_VALUE_BYTES);
           Tasks.sleepMillis(PAUSE_MILLIS);
         });
     startLoads(READER_COUNT, this::readHistory);
@@ -88,6 +91,17 @@ public final class MemorySoakRun implements AutoCloseable {
     totals.verifyTotals(client);
     cluster.getUnrequestedExits().forEach(report::addViolation);
     return report;
+  }
+
+  /** The first page of the feed has large values only while no other write precedes them. */
+  private void readLargeValues() {
+    for (int index = 0; index < LARGE_VALUE_COUNT; index++) {
+      putValue(seeds, "large-" + index, LARGE_VALUE_BYTES);
+    }
+    Tasks.runInParallel(
+        Collections.nCopies(2 * READER_COUNT, "GET /v1/changes"),
+        route -> client.sendWithRetries(Operation.of(route)));
+    printProgress("read a feed of large values");
   }
 
   private void startLoads(int count, Consumer<Random> step) {
@@ -124,7 +138,7 @@ public final class MemorySoakRun implements AutoCloseable {
     return event;
   }
 
-  private void putValue(Random random, int valueBytes) {
+  private void putValue(Random random, String org, int valueBytes) {
     byte[] content = new byte[valueBytes / 4 * 3];
     random.nextBytes(content);
     ObjectNode put =
@@ -136,7 +150,7 @@ public final class MemorySoakRun implements AutoCloseable {
             "value",
             Base64.getEncoder().encodeToString(content));
     client.sendWithRetries(
-        Operation.of("POST /v1/orgs/{org}/transactions", drawHeavyOrg(random))
+        Operation.of("POST /v1/orgs/{org}/transactions", org)
             .withBody(Json.newObject("operations", List.of(put))));
   }
 
