@@ -18,6 +18,7 @@ final class ExportVerifier {
   private long firstAddedLineNumber;
   private long lossyRestoreMillis;
   private long manifestChecksumSum;
+  private boolean sourceOmitsOrgs;
   private boolean manifestFound;
   private boolean wholeManifestFound;
   private boolean format1Found;
@@ -55,6 +56,11 @@ final class ExportVerifier {
    */
   long getChecksumSum() {
     return manifestChecksumSum + actual.checksumSum();
+  }
+
+  /** Returns whether the exported cluster came from an incomplete export itself. */
+  boolean sourceOmitsOrgs() {
+    return sourceOmitsOrgs;
   }
 
   void addLine(Part part) {
@@ -103,6 +109,7 @@ final class ExportVerifier {
         lossyRestoreMillis =
             Math.max(lossyRestoreMillis, fields.getInteger(Manifest.LOSSY_RESTORE_MEMBER));
       }
+      sourceOmitsOrgs |= fields.has(Manifest.OMITS_ORGS_MEMBER);
       if (expected.lineCount() != actual.lineCount()) {
         onProblem.accept(
             position

@@ -53,7 +53,7 @@ public final class Exporter {
   private boolean isResumed;
   private KeyPartition partition = KeyPartition.ALL;
   private @Nullable String exportId;
-  private long lossyRestoreMillis;
+  private LossEpochs losses = LossEpochs.NONE;
   private @Nullable DeliveryObserver deliveries;
 
   /** Whether the scan of an organization has timed out. The checkpoint then stays before it. */
@@ -74,9 +74,9 @@ public final class Exporter {
     checkpointFile = Path.of(this.file + ".checkpoint");
   }
 
-  /** Makes the manifest name the latest lossy restore into the cluster; 0 if it has had none. */
-  public Exporter setLossyRestoreMillis(long lossyRestoreMillis) {
-    this.lossyRestoreMillis = lossyRestoreMillis;
+  /** Makes the export state the losses of saved writes that the cluster has had. */
+  public Exporter setLossEpochs(LossEpochs losses) {
+    this.losses = losses;
     return this;
   }
 
@@ -223,7 +223,7 @@ public final class Exporter {
       if (cursor == null) {
         reportMissingHeads(output, start.totals());
         checkCutConsistent(start, /* requiresAllKeys= */ start.totals().isComplete());
-        stream.write(output.getManifest().formatLine(start.totals(), lossyRestoreMillis, origin));
+        stream.write(output.getManifest().formatLine(start.totals(), losses, origin));
       }
       stream.flush();
       channel.force(/* metaData= */ true);
@@ -285,7 +285,8 @@ public final class Exporter {
   }
 
   private void startScan(String org) {
-    var spool = new SnapshotSpool(org, Objects.requireNonNull(file.getParent()), queueBytes);
+    var spool =
+        new SnapshotSpool(org, Objects.requireNonNull(file.getParent()), queueBytes, losses);
     long position = ++startedScanCount;
     var unused =
         reader

@@ -108,11 +108,9 @@ final class ImportFile {
     return verifier.getChecksumSum();
   }
 
-  /**
-   * Returns whether a line of the export is damaged, absent, or names an unreadable organization.
-   */
+  /** Returns whether organizations are damaged, absent or unreadable, here or in the source. */
   boolean omitsOrgs() {
-    return hasUnreadableOrg || !manifestProblems.isEmpty();
+    return hasUnreadableOrg || verifier.sourceOmitsOrgs() || !manifestProblems.isEmpty();
   }
 
   boolean hasFormat1Lines() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record Manifest(long lineCount, long checksumSum) {
   static final String MEMBER = "manifest";
   static final String LOSSY_RESTORE_MEMBER = "lossy_restore_ms";
+  static final String OMITS_ORGS_MEMBER = "omits_orgs";
   static final Manifest EMPTY = new Manifest(0, 0);
 
   /** Parses the object that {@link #putMembers} wrote. */
@@ -41,13 +42,15 @@ record Manifest(long lineCount, long checksumSum) {
   /**
    * Returns the last line. The counts of organizations are only for a person who reads it.
    *
-   * @param lossyRestoreMillis the time of the latest lossy restore into the exported cluster, or 0
    * @param partition null for an export of all organizations
    */
-  byte[] formatLine(Totals totals, long lossyRestoreMillis, @Nullable ExportPartition partition) {
+  byte[] formatLine(Totals totals, LossEpochs losses, @Nullable ExportPartition partition) {
     JsonWriter json = putMembers(new JsonWriter().beginObject().beginObject(MEMBER));
-    if (lossyRestoreMillis != 0) {
-      json.putNumber(LOSSY_RESTORE_MEMBER, lossyRestoreMillis);
+    if (losses.clusterMillis() != 0) {
+      json.putNumber(LOSSY_RESTORE_MEMBER, losses.clusterMillis());
+    }
+    if (losses.omittedOrgMillis() > losses.clusterMillis()) {
+      json.putBoolean(OMITS_ORGS_MEMBER, true);
     }
     if (partition != null) {
       partition.putMembers(json);

@@ -176,6 +176,8 @@ final class SnapshotFormat {
     } else if (item.has("outbox_entry")) {
       transaction.restoreOutboxEntry(parseOutboxEntry(item));
       totals.addCount(Count.OUTBOX_ENTRIES, 1);
+    } else if (item.has(Manifest.LOSSY_RESTORE_MEMBER)) {
+      transaction.restoreLossTime(getTime(item, Manifest.LOSSY_RESTORE_MEMBER));
     } else if (item.has("erasure")) {
       transaction.restoreErasure(
           new Erasure(

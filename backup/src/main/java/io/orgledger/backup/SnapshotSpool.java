@@ -20,6 +20,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
 
   private final Path temporaryDirectory;
   private final Semaphore queueBytes;
+  private final LossEpochs losses;
+  private long lossMillis;
   private Header header;
   private Totals totals = new Totals();
   private JsonWriter line = new JsonWriter();
@@ -47,7 +50,8 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
   private Manifest earlierManifest = Manifest.EMPTY;
 
   /** {@code queueBytes} limits the items that all finished scans keep in memory. */
-  SnapshotSpool(String org, Path temporaryDirectory, Semaphore queueBytes) {
+  SnapshotSpool(String org, Path temporaryDirectory, Semaphore queueBytes, LossEpochs losses) {
+    this.losses = losses;
     this.queueBytes = queueBytes;
     this.temporaryDirectory = temporaryDirectory;
     header = new Header(org, 0, false, 0);
@@ -58,7 +62,13 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
     close();
     header = new Header(header.org(), version, paused, requestFloorMillis);
     totals = new Totals();
+    lossMillis = losses.omittedOrgMillis();
     beginPart(1);
+  }
+
+  @Override
+  public void onRestoreMark(Instant lossTime) {
+    lossMillis = lossTime.toEpochMilli();
   }
 
   @Override
@@ -94,6 +104,9 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
 
   @Override
   public void onEnd() {
+    if (lossMillis > losses.clusterMillis()) {
+      beginItem(0).putNumber(Manifest.LOSSY_RESTORE_MEMBER, lossMillis).endObject();
+    }
     int byteCount = Math.toIntExact(estimatedBytes);
     if (queueBytes.tryAcquire(byteCount)) {
       acquiredBytes = byteCount;

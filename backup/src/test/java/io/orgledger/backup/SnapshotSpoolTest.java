@@ -24,14 +24,14 @@ class SnapshotSpoolTest {
     var queueBytes = new Semaphore(limitBytes);
     var bytes = new ByteArrayOutputStream();
     var output = new ExportOutput(bytes, Manifest.EMPTY);
-    try (var spool = new SnapshotSpool("acme", directory, queueBytes)) {
+    try (var spool = new SnapshotSpool("acme", directory, queueBytes, LossEpochs.NONE)) {
       spool.onStart(1, 1, /* paused= */ false, 0);
       for (int index = 0; index < entryCount; index++) {
         spool.onEntry(new Entry("entry-" + index, new byte[200_000]));
       }
       spool.onEnd();
       Totals totals = spool.writeLines(output);
-      bytes.write(output.getManifest().formatLine(totals, 0, null));
+      bytes.write(output.getManifest().formatLine(totals, LossEpochs.NONE, null));
     }
     assertThat(queueBytes.availablePermits()).isEqualTo(limitBytes);
     return bytes.toByteArray();

@@ -7,6 +7,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.ChangeExporter;
 import io.orgledger.backup.Exporter;
+import io.orgledger.backup.LossEpochs;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.proto.ClusterRecord;
 import java.io.IOException;
@@ -108,7 +109,7 @@ final class ExportCommand implements Callable<Integer> {
       return backup.reportTotals(
           new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
               .setPartition(partition, exportId)
-              .setLossyRestoreMillis(cluster.getLastLossyImportMillis())
+              .setLossEpochs(LossEpochs.ofCluster(cluster))
               .setDeliveryObserver(hasIndependentKeys ? null : barrier)
               .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));
     }

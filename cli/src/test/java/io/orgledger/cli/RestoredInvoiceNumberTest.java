@@ -93,6 +93,38 @@ class RestoredInvoiceNumberTest extends RestoreFixture {
   }
 
   @Test
+  void skipsNumbersAfterFinalExportOnlyOfRestoredOrganization() throws Exception {
+    expectJson(0, source.importText("{'org':'acme'}"));
+    exportSource();
+    expectJson(0, target.importText("{'org':'globex','next_invoice_number':7}"));
+    expectJson(0, importBackup());
+    String finalExport = thirdDirectory.resolve("final.jsonl").toString();
+    expectJson(0, target.runCommand("export", "--json", finalExport));
+
+    try (var third = new TestDeployment(thirdDirectory)) {
+      expectJson(0, third.runCommand("import", "--json", "--final-export", finalExport));
+      third.startReplica();
+      assertThat(createInvoice(third, "globex", "january")).isEqualTo(7);
+      assertThat(createInvoice(third, "initech", "january")).isEqualTo(1);
+      assertThat(createInvoice(third, "acme", "january")).isGreaterThan(1_000_000_000_000L);
+    }
+  }
+
+  @Test
+  void skipsLostNumbersInClusterThatHasOnlyRejectedRequests() throws Exception {
+    expectJson(0, source.importText("{'org':'acme'}"));
+    exportSource();
+    target.startReplica();
+    assertThat(target.requestJson("POST", "/v1/orgs/other/invoices/a/pay", "pay", "").toString())
+        .contains("not_found");
+    target.stopReplica();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    assertThat(createInvoice(target, "globex", "january")).isGreaterThan(1_000_000_000_000L);
+  }
+
+  @Test
   void recreatesAnInvoiceWithItsNumberAndPeriodId() throws Exception {
     source.startReplica();
     createInvoice(source, "acme", "january");

@@ -1,5 +1,6 @@
 package io.orgledger.api;
 
+import java.time.Instant;
 import java.util.function.Consumer;
 
 /**
@@ -71,6 +72,11 @@ public interface ImportTransaction extends Transaction {
    * answered as erased. It is complete in the new bucket, which has never had their content.
    */
   void restoreErasure(Erasure erasure);
+
+  /** In a restore, keeps the time that {@link KeyVisitor#onRestoreMark} has received. */
+  default void restoreLossTime(Instant lossTime) {
+    // Only implementations outside this library, such as test doubles, use this body.
+  }
 
   /** Restores an exported timer. */
   void restoreTimer(Timer timer);

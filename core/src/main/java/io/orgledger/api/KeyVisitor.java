@@ -1,5 +1,7 @@
 package io.orgledger.api;
 
+import java.time.Instant;
+
 /**
  * Receives the whole content of one version of a key, in the order of these methods. Calls are made
  * one at a time on a thread of the reader's callback executor, and may block.
@@ -12,6 +14,13 @@ public interface KeyVisitor {
    * @param requestFloorMillis the timestamp below which request ids may have been dropped, or 0
    */
   void onStart(long round, long version, boolean paused, long requestFloorMillis);
+
+  /**
+   * Receives the {@linkplain Transaction#findLossyRestoreTime time of the loss} with which a
+   * restore has created the key, or {@link Instant#EPOCH} if that lost nothing. Not called for
+   * other keys.
+   */
+  default void onRestoreMark(Instant lossTime) {}
 
   /** Receives the latest erasure, if there is one. The requests before it have no results. */
   default void onErasure(Erasure erasure) {}

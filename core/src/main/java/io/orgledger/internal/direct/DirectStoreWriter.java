@@ -1,5 +1,7 @@
 package io.orgledger.internal.direct;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreLocation;
@@ -30,7 +32,14 @@ public final class DirectStoreWriter implements StoreWriter {
     StoreWorkers workers =
         StoreWorkers.open(
             location, settings, bucket -> marker.set(new RestoreMarker(bucket, source)));
-    return new DirectStoreWriter(workers, marker.get());
+    RestoreMarker restoreMarker = requireNonNull(marker.get());
+    try {
+      restoreMarker.inspectKeys(() -> WrittenKeySearch.hasWrittenKey(workers));
+    } catch (RuntimeException e) {
+      workers.close();
+      throw e;
+    }
+    return new DirectStoreWriter(workers, restoreMarker);
   }
 
   @Override

@@ -243,7 +243,7 @@ final class KeyImport {
     if (restoreMarker == null) {
       write.run();
     } else {
-      operation.runCallback(() -> restoreMarker.markCluster(content.hasMessages()), write);
+      operation.runCallback(() -> restoreMarker.markCluster(content), write);
     }
   }
 

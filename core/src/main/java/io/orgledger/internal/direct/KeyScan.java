@@ -14,8 +14,10 @@ import io.orgledger.internal.page.StoredRequest;
 import io.orgledger.internal.requestid.RequestBatch;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.time.ClusterClock;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -38,6 +40,8 @@ final class KeyScan {
 
   /** The ids of these writes count as unused, so the visitor does not get them. */
   private UndoneVersions undone = UndoneVersions.NONE;
+
+  private OptionalLong restoreMark = OptionalLong.empty();
 
   private enum Expiry {
     RECENT,
@@ -84,12 +88,15 @@ final class KeyScan {
     stored.read(
         (view, pins) -> {
           undone = view.getUndoneVersions();
+          restoreMark = view.findRestoreMark();
           return view.isPaused();
         },
         paused ->
             operation.runCallback(
                 () -> {
                   visitor.onStart(stored.round, version, paused, floorMillis);
+                  restoreMark.ifPresent(
+                      millis -> visitor.onRestoreMark(Instant.ofEpochMilli(millis)));
                   if (erasure != null) {
                     visitor.onErasure(erasure);
                   }

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.bucket.Bucket;
+import io.orgledger.internal.execution.ImportedState;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.tcp.PeerKeys;
+import java.util.function.BooleanSupplier;
 
 /**
  * Marks a cluster as restored, by making its new keys start above every round that another cluster
@@ -17,6 +19,7 @@ final class RestoreMarker {
   private final Bucket bucket;
   private final RestoreSource source;
   private volatile boolean hasKeys;
+  private boolean isInUse;
   private boolean isMarked;
   private long propagatedNanos = System.nanoTime();
 
@@ -37,16 +40,31 @@ final class RestoreMarker {
     return source.lossyRestoreMillis();
   }
 
+  /** Must precede the first import, whose key would count as written. */
+  synchronized void inspectKeys(BooleanSupplier hasWrittenKey) {
+    isInUse =
+        (source.lossyRestoreMillis() != 0 || source.isIncomplete()) && hasWrittenKey.getAsBoolean();
+  }
+
   /** Records that the restore has a key, whether or not it creates it. */
   void recordKey() {
     hasKeys = true;
   }
 
   /** Must precede the first write of each key. */
-  synchronized void markCluster(boolean hasMessages) {
-    if (hasMessages && source.isIncomplete()) {
-      bucket.updateRecord(record -> record.setIncompleteExportId(source.exportId()));
-    }
+  synchronized void markCluster(ImportedState.Content content) {
+    markCluster();
+    bucket.updateRecord(
+        record -> {
+          record.setLastLossyImportMillis(
+              Math.max(record.getLastLossyImportMillis(), content.lossyRestoreMillis()));
+          if (content.hasMessages() && source.isIncomplete()) {
+            record.setIncompleteExportId(source.exportId());
+          }
+        });
+  }
+
+  private void markCluster() {
     if (isMarked) {
       return;
     }
@@ -54,9 +72,9 @@ final class RestoreMarker {
     long nowMillis = System.currentTimeMillis();
     long keyMillis = source.lossyRestoreMillis();
     // Keys that are added to a cluster in use say nothing about its other keys.
-    long clusterMillis = keyMillis == 0 || bucket.hasHeads() ? 0 : keyMillis;
-    // Without replicas, the heads may be those of another partition of this restore.
-    boolean omitsKeys = source.isIncomplete() && !(hasHadReplicas() && bucket.hasHeads());
+    long clusterMillis = isInUse ? 0 : keyMillis;
+    // Without replicas, the keys may be those of another partition of this restore.
+    boolean omitsKeys = source.isIncomplete() && !(hasHadReplicas() && isInUse);
     long omittedKeyMillis = omitsKeys ? Math.max(nowMillis, keyMillis + 1) : 0;
     bucket.updateRecord(
         record ->
@@ -78,7 +96,7 @@ final class RestoreMarker {
   synchronized void finishRestore() {
     // The source may have created keys after an empty export.
     if (!hasKeys && !hasHadReplicas()) {
-      markCluster(/* hasMessages= */ false);
+      markCluster();
     }
     try {
       NANOSECONDS.sleep(propagatedNanos - System.nanoTime());

@@ -93,7 +93,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       long nextDueMillis,
       @Nullable Iterable<StoredRequest> rejections,
       long entryHeapBytes,
-      boolean hasMessages) {}
+      boolean hasMessages,
+      long lossyRestoreMillis) {}
 
   /**
    * Request ids by ascending timestamp. An id can be saved again after its window: of those with
@@ -309,6 +310,11 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     this.lossyRestoreMillis = lossyRestoreMillis;
   }
 
+  @Override
+  public void restoreLossTime(Instant lossTime) {
+    lossyRestoreMillis = Math.max(lossyRestoreMillis, lossTime.toEpochMilli());
+  }
+
   /** Validates the content and ends the transaction. */
   public Content finish() {
     if (!pauseChosen
@@ -372,7 +378,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
         nextDueMillis,
         vacant ? listAllRequests() : null,
         overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size(),
-        hasMessages);
+        hasMessages,
+        hasRestoreMark ? lossyRestoreMillis : 0);
   }
 
   private List<StateEntry> listWrittenEntries() {

@@ -297,4 +297,12 @@ public class StateReader implements StateView {
     }
     return limit;
   }
+
+  /** Returns the loss epoch with which a restore has created the key, which is 0 after a move. */
+  public OptionalLong findRestoreMark() {
+    ByteString mark = overlay.get(StoredNames.RESTORED);
+    return mark == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(mark.isEmpty() ? 0 : Codec.LONG.decode(mark.toByteArray()));
+  }
 }

@@ -77,12 +77,8 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public @Nullable Instant findLossyRestoreTime() {
-    ByteString mark = overlay.get(StoredNames.RESTORED);
     ClusterRecord record = cluster.clusterRecord().get();
-    long keyMillis =
-        mark == null
-            ? record.getIncompleteImportMillis()
-            : mark.isEmpty() ? 0 : Codec.LONG.decode(mark.toByteArray());
+    long keyMillis = findRestoreMark().orElse(record.getIncompleteImportMillis());
     long millis = Math.max(keyMillis, record.getLossyRestoreMillis());
     return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }

@@ -1,0 +1,24 @@
+package io.orgledger.backup;
+
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.FeatureLevelStore;
+
+/**
+ * The losses of saved writes that an export passes on, so that a planned move continues each
+ * organization's numbers in their range. Times are in epoch milliseconds, and 0 without a loss.
+ *
+ * @param clusterMillis applies to every organization; one with a later loss states its own
+ * @param omittedOrgMillis applies to the organizations that no restore has created
+ */
+public record LossEpochs(long clusterMillis, long omittedOrgMillis) {
+  static final LossEpochs NONE = new LossEpochs(0, 0);
+
+  /** Returns the losses of {@code cluster}. */
+  public static LossEpochs ofCluster(ClusterRecord cluster) {
+    // Release 0.3.0 cannot import an organization that states its own loss.
+    return FeatureLevelStore.getLevel(cluster).isAtLeast(FeatureLevel.LEVEL_4)
+        ? new LossEpochs(cluster.getLossyRestoreMillis(), cluster.getIncompleteImportMillis())
+        : new LossEpochs(cluster.getLastLossyImportMillis(), cluster.getIncompleteImportMillis());
+  }
+}
