@@ -106,7 +106,7 @@ public final class Transfers {
     return transfer;
   }
 
-  private static void deleteOldestTransfer(Transaction transaction, long newestNumber) {
+  static void deleteOldestTransfer(Transaction transaction, long newestNumber) {
     long offset = transaction.getLong(EntryNames.TRANSFER_NUMBER_OFFSET);
     if (newestNumber - offset <= KEPT_TRANSFER_COUNT) {
       return;
