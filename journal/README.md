@@ -139,6 +139,7 @@ The journal records why the system is as it is: each problem, the options with t
 
 | Decision | Subject | Status |
 | --- | --- | --- |
+| [loss-epoch](decisions/state/loss-epoch.md) | Procedures that drop saved writes raise one epoch; cursors name their cluster; nothing regional depends on a zonal write | Current |
 | [change-history](decisions/state/change-history.md) | Change records, their archive in 16 partitions, and consistent cuts | Current |
 | [messages](decisions/state/messages.md) | Messages are outbox entries with receipts by sequence number; transfers are opt-in | Current |
 | [history-memory](decisions/state/history-memory.md) | Merges of the history keep parts of blocks, and every step reserves its memory | Current |

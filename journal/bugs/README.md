@@ -34,6 +34,11 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: commit
 
+- [Erased content stayed in a bucket that was declared destroyed](fixed/commit/erased-content-in-declared-bucket.md)
+- [A declaration of two destroyed buckets lost writes that followed it](fixed/commit/declaration-covers-later-writes.md)
+- [After an accepted zonal loss, an invoice repeated a number, and was paid for more than its charge](fixed/commit/accepted-loss-raises-no-epoch.md)
+- [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
+- [After an accepted zonal loss, a lossless promotion lost later writes](fixed/commit/accepted-loss-repeats-archived-versions.md)
 - [One batch over many keys stopped every replica](fixed/commit/batch-stalls-protocol-thread.md)
 - [A closed log retained its states and reservations](fixed/commit/closed-log-retains-memory.md)
 - [A cold start kept commit streams apart for five minutes](fixed/commit/cold-start-keeps-streams-apart.md)
@@ -106,6 +111,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ledger
 
+- [A transfer number named two transfers](fixed/ledger/transfer-number-names-two.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
 - [A cancelled job skipped a run when it got the same instants in another zone](fixed/ledger/cancelled-job-skips-run-in-other-zone.md)
 - [A cancelled job with a new time of day used the date of its former zone](fixed/ledger/cancelled-job-uses-date-of-former-zone.md)
@@ -164,6 +170,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: library
 
+- [After an incomplete promotion, new transfers were debited and never credited](fixed/library/lost-sender-repeats-sequences.md)
 - [`orgledger jobs` filled the heap of an embedding application](fixed/library/pending-work-listing-exhausts-heap.md)
 - [A refused answer was dropped, and its webhook was sent again](fixed/library/refused-answer-dropped.md)
 - [`advanceClock` parks an entry whose handler succeeds](fixed/library/advance-clock-parks-entry.md)
@@ -229,6 +236,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [One rejected request before a restore made it repeat invoice numbers](fixed/operations/rejection-before-restore-repeats-numbers.md)
+- [A planned move made every organization skip invoice numbers](fixed/operations/move-skips-numbers-of-all.md)
+- [`init` created a cluster over existing data](fixed/operations/init-over-existing-data.md)
+- [The procedure for a lost head lost transfers](fixed/operations/lost-head-procedure-loses-transfers.md)
 - [A collection was aborted after 20 s](fixed/operations/collection-aborted-early.md)
 - [`fsck --collect` caused a false `corrupt_state`](fixed/operations/collection-during-checkpoint.md)
 - [A reused event id was never listed](fixed/operations/collision-not-listed.md)
@@ -342,6 +353,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: state
 
+- [The feed accepted the cursor of another cluster, and a change export refused that of a predecessor](fixed/state/feed-accepts-foreign-cursor.md)
+- [After an incomplete promotion the history had versions twice, and a read never ended](fixed/state/incomplete-promotion-corrupts-history.md)
 - [Checkpoints made a scan pin the deleted leaves again](fixed/state/checkpoints-repin-deleted-leaves.md)
 - [A transaction with 1,000 conditions on values of 2 to 32 KiB got a saved 422](fixed/state/conditions-pin-leaves.md)
 - [One damaged object blocked the erasures of other keys](fixed/state/damage-blocks-erasures.md)
