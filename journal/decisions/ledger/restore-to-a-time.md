@@ -59,4 +59,5 @@ And the negative sum of a kept invoice ends with its latest event, so a repeated
 
 Runs whose invoices the restore has removed bill again without one. The same record makes `RepeatedEdits` apply, as after an import: a due run that a repeated edit lacks needs confirmation.
 
-`RestoreTwinTest` compares restored organizations with twins that had no restore. Without these changes, 63 of its 90 pairs with a caller's invoices differed, and 6 of 90 with jobs. With them, 1,500 and 400 other seeds passed.
+`RestoreTwinTest` compares restored organizations with twins that had no restore. Without these changes, 63 of its 90 pairs with a caller's invoices differed, and 10 of 90 with jobs. With them, 1,500 other seeds with a caller's invoices passed. One of 700 with jobs
+differed, because an edit before the first run had added a period to the twin, as specified; the test now moves only jobs that have run.

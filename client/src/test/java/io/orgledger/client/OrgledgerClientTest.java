@@ -154,7 +154,8 @@ class OrgledgerClientTest {
     assertThat(runScript(client, unavailable, rejected)).isEqualTo(Status.REJECTED);
     assertThat(runScript(client, unknown, rejected, unavailable, duplicate))
         .isEqualTo(Status.DUPLICATE);
-    assertThat(runScript(client, unknown, conflict)).isEqualTo(Status.REJECTED);
+    assertThat(runScript(client, conflict)).isEqualTo(Status.REJECTED);
+    assertThat(runScript(client, unknown, conflict, duplicate)).isEqualTo(Status.DUPLICATE);
   }
 
   @Test

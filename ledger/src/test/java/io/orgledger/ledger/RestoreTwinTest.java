@@ -144,7 +144,7 @@ class RestoreTwinTest {
     runSteps(pairs, 5, JobBilling::sendRandomWrites);
     forEachPair(pairs, JobBilling::restoreAndResume);
     forEachPair(pairs, JobBilling::checkDueRuns);
-    runSteps(pairs, 6, pair -> {});
+    advanceClock(pairs, Duration.ofHours(24));
     forEachPair(pairs, JobBilling::checkFinalState);
   }
 
@@ -161,10 +161,14 @@ class RestoreTwinTest {
   private void runSteps(List<JobBilling> pairs, int stepCount, Consumer<JobBilling> action) {
     for (int step = 0; step < stepCount; step++) {
       forEachPair(pairs, action);
-      cluster.advanceClock(Duration.ofHours(4));
-      now = now.plus(4, HOURS);
-      forEachPair(pairs, JobBilling::finishDueRuns);
+      advanceClock(pairs, Duration.ofHours(4));
     }
+  }
+
+  private void advanceClock(List<JobBilling> pairs, Duration duration) {
+    cluster.advanceClock(duration);
+    now = now.plus(duration);
+    forEachPair(pairs, JobBilling::finishDueRuns);
   }
 
   private abstract class Billing {
@@ -345,10 +349,16 @@ class RestoreTwinTest {
               .setTimezone("UTC")
               .setInvoice(createRequest(Instant.EPOCH, 1).addLines(fee).setCollect(collects));
       switch (editKind) {
-        // A new time of day moves the runs only if there is one a day.
-        case MOVE ->
-            job.setCron(runsDaily ? "0 %d * * *".formatted(random.nextInt(24)) : "0 0,8,16 * * *")
-                .setTimezone(sampleElement(ZONES));
+        // A new time of day moves the runs only if there is one a day, and the job has had one.
+        case MOVE -> {
+          job.setCron(runsDaily ? "0 2 * * *" : "0 0,8,16 * * *");
+          if (!twins.listInvoices(twins.twinOrg).isEmpty()) {
+            job.setTimezone(sampleElement(ZONES));
+            if (runsDaily) {
+              job.setCron("0 %d * * *".formatted(random.nextInt(24)));
+            }
+          }
+        }
         case REPLACE -> {
           // The runs of today or tomorrow, or of both.
           int weekday = now.atZone(ZoneOffset.UTC).getDayOfWeek().getValue();

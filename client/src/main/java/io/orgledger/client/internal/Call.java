@@ -96,9 +96,9 @@ public final class Call {
       case STATUS_SAVED, STATUS_DUPLICATE, STATUS_READ -> true;
       case STATUS_REJECTED -> {
         lastError = response;
-        // After a conflict the id is taken for good. Any other rejection says nothing about an
-        // attempt that is still on its way.
-        yield !mayBeApplied() || response.getErrorCode().equals(ErrorCodes.ID_CONFLICT);
+        // An unsaved rejection says nothing about an attempt that is still on its way. A restore
+        // can end even a conflict.
+        yield !mayBeApplied();
       }
       case STATUS_UNAVAILABLE -> {
         lastError = response;
