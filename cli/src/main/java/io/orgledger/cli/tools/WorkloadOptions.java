@@ -21,6 +21,7 @@ import picocli.CommandLine.Spec;
 public final class WorkloadOptions {
   private static final int MAX_RATE = 100_000_000;
   private static final int MAX_OUTSTANDING_COUNT = 500_000;
+  private static final int MAX_PROPERTY_BYTES = 8_000;
   private static final int MAX_BURST_FACTOR = 1_000;
   private static final Duration DEFAULT_DURATION = Duration.ofSeconds(30);
   private static final Duration RECOVERY_DURATION = Duration.ofSeconds(10);
@@ -54,7 +55,7 @@ public final class WorkloadOptions {
       paramLabel = "FACTOR",
       description =
           "Multiplies --rate for one second in ten, or during an overload. Default: 1, or 4 in the"
-              + " overload scenario.")
+              + " scenarios burst and overload.")
   @Nullable Double burstFactor;
 
   @Option(
@@ -70,6 +71,35 @@ public final class WorkloadOptions {
       paramLabel = "FRACTION",
       description = "Owner reads per write. Default: ${DEFAULT-VALUE}.")
   double readFraction;
+
+  @Option(
+      names = "--listings",
+      defaultValue = "0",
+      paramLabel = "FRACTION",
+      description = "Listings of 100 entries, about 100 KB, per write.")
+  double listingFraction;
+
+  @Option(
+      names = "--property-bytes",
+      defaultValue = "0",
+      paramLabel = "N",
+      description = "Gives each event a property of N random characters.")
+  int propertyBytes;
+
+  @Option(
+      names = "--active-keys",
+      paramLabel = "N",
+      description =
+          "Only the first N keys get the load. The others stay cold, and get the additional writes of a burst.")
+  @Nullable Integer activeKeyCount;
+
+  @Option(
+      names = "--backoff-ms",
+      defaultValue = "5",
+      paramLabel = "N",
+      description =
+          "A first retry waits N to 2N ms, which doubles five times. Default: ${DEFAULT-VALUE}.")
+  int backoffMillis;
 
   @Option(
       names = "--cold",
@@ -168,7 +198,11 @@ public final class WorkloadOptions {
     Flags.checkRange(spec, "--burst-factor", 1, MAX_BURST_FACTOR);
     Flags.checkRange(spec, "--duplicates", 0, 1);
     Flags.checkRange(spec, "--reads", 0, 1);
-    boolean isOverload = scenario == Scenario.OVERLOAD;
+    Flags.checkRange(spec, "--listings", 0, 1);
+    Flags.checkRange(spec, "--backoff-ms", 1, Integer.MAX_VALUE);
+    Flags.checkRange(spec, "--property-bytes", 0, MAX_PROPERTY_BYTES);
+    Flags.checkRange(spec, "--active-keys", 1, Integer.MAX_VALUE);
+    boolean isOverload = scenario == Scenario.OVERLOAD || scenario == Scenario.BURST;
     Flags.checkUsage(
         spec,
         outstandingWriteCount == null || (hotKeyRate == 0 && burstFactor == null && !isOverload),
@@ -186,7 +220,12 @@ public final class WorkloadOptions {
         hotKeyRate,
         duplicateFraction,
         readFraction,
-        !isOverload,
-        traffic.getSeed());
+        scenario != Scenario.OVERLOAD,
+        traffic.getSeed(),
+        new Workload.Mix(
+            propertyBytes,
+            listingFraction,
+            requireNonNullElse(activeKeyCount, Integer.MAX_VALUE),
+            Duration.ofMillis(backoffMillis).toNanos()));
   }
 }

@@ -7,6 +7,7 @@ import io.orgledger.emulator.admin.FaultRule.Action;
 import io.orgledger.testkit.bench.Timeline.Fault;
 import io.orgledger.testkit.bench.Timeline.ReplicaEvent;
 import io.orgledger.testkit.bench.Timeline.ReplicaEvent.Kind;
+import io.orgledger.testkit.cluster.CpuAffinity;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalEmulator;
 import io.orgledger.testkit.cluster.LocalZone;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 /** Carries out a {@link FaultPlan} on the calling thread. */
 final class FaultDriver {
   private static final Duration SLOW_ZONAL_DELAY = Duration.ofMillis(200);
+  private static final int BUSY_PROCESS_COUNT = 6;
 
   private final FaultPlan plan;
   private final Deployment deployment;
@@ -79,9 +81,10 @@ final class FaultDriver {
         pauseReplica();
       }
       case KILL_STORE -> killStore();
-      case OVERLOAD -> {
+      case STARVE -> starveReplica();
+      case BURST, OVERLOAD -> {
         long endNanos = startNanos + plan.duration().toNanos();
-        timeline.faults().add(new Fault(Timeline.OVERLOAD, startNanos, endNanos));
+        timeline.faults().add(new Fault(plan.scenario().toString(), startNanos, endNanos));
       }
     }
     return timeline;
@@ -127,6 +130,15 @@ final class FaultDriver {
     timeline.faults().add(new Fault("pause", pauseNanos, EpochClock.getNanos()));
     recordSignal(pauseNanos, Kind.STOP, List.of(victim));
     recordSignal(EpochClock.getNanos(), Kind.CONT, List.of(victim));
+  }
+
+  private void starveReplica() throws IOException, InterruptedException {
+    ServerProcess victim = listVictims().get(0);
+    long startNanos = EpochClock.getNanos();
+    progress.accept("Occupying the cores of " + victim.getName());
+    CpuAffinity.occupyCpus(victim.getPid(), BUSY_PROCESS_COUNT, plan.duration());
+    progress.accept("Released the cores of " + victim.getName());
+    timeline.faults().add(new Fault(plan.scenario().toString(), startNanos, EpochClock.getNanos()));
   }
 
   /** SIGKILL at once would reset the connections, which a machine without power does not. */

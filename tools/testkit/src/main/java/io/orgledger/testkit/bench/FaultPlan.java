@@ -33,6 +33,8 @@ public record FaultPlan(
           ZONAL_OUTAGE,
           ZONAL_SLOW,
           ZONE_LOSS,
+          STARVE,
+          BURST,
           OVERLOAD ->
           delay.plus(duration);
       case KILL_AND_PAUSE -> delay.plus(duration.multipliedBy(2));

@@ -46,7 +46,10 @@ public record LoadRun(
     if (writesEveryKey) {
       progress.accept("Writing to every key, so that each is held");
       int shardCount = deployment.getStore().location().getShards().size();
-      waitForWrites(generator.writeEveryColdKey(shardCount), generator, progress);
+      waitForWrites(
+          generator.writeEveryColdKey(shardCount, workload.mix().activeKeyCount()),
+          generator,
+          progress);
     }
     MeasuredPeriod period =
         MeasuredPeriod.startAt(

@@ -37,6 +37,10 @@ public enum Scenario {
   ZONAL_SLOW(15),
   /** A zonal bucket stops answering for good, and the replicas of its zone lose their power. */
   ZONE_LOSS(10),
+  /** Busy processes take most of one replica's cores for the fault duration. */
+  STARVE(20),
+  /** Raises the rate for the fault duration. Refused writes are retried. */
+  BURST(20),
   /** Raises the rate for the fault duration. Refused writes are not retried. */
   OVERLOAD(10);
 
@@ -80,9 +84,9 @@ public enum Scenario {
   /** Returns the number of local replicas that the scenario needs. */
   public int getMinimumReplicaCount() {
     return switch (this) {
-      case STEADY, OVERLOAD, KILL_STORE -> 0;
+      case STEADY, BURST, OVERLOAD, KILL_STORE -> 0;
       case ROLLING_REPLACE, COLD_START, ZONAL_OUTAGE, ZONAL_SLOW -> 1;
-      case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE, POWER_LOSS -> 2;
+      case ROLLING_RESTART, KILL, KILL_THIRD, PAUSE, POWER_LOSS, STARVE -> 2;
       case KILL_AND_PAUSE,
           ZONE_LOSS,
           PARTITION,

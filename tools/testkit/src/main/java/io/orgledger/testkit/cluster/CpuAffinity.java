@@ -3,6 +3,8 @@ package io.orgledger.testkit.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,32 @@ public final class CpuAffinity {
   /** Pins all threads of this process. Its later child processes are not affected. */
   public static void pinCurrentProcess(String cpuList) throws IOException, InterruptedException {
     String pid = String.valueOf(ProcessHandle.current().pid());
-    String description = runTaskset("taskset", "-c", "-p", pid);
-    originalCpuList = description.substring(description.lastIndexOf(' ') + 1);
+    originalCpuList = readCpuList(pid);
     runTaskset("taskset", "-a", "-c", "-p", cpuList, pid);
+  }
+
+  /**
+   * Runs {@code processCount} busy loops on the CPUs of process {@code pid} for {@code duration}.
+   */
+  public static void occupyCpus(long pid, int processCount, Duration duration)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(getCommandPrefix(readCpuList(String.valueOf(pid))));
+    // The loops also end if this process is killed.
+    command.addAll(
+        List.of(
+            "timeout", String.valueOf(duration.toSeconds()), "sh", "-c", "while :; do :; done"));
+    List<Process> processes = new ArrayList<>();
+    for (int count = 0; count < processCount; count++) {
+      processes.add(new ProcessBuilder(command).start());
+    }
+    for (Process process : processes) {
+      process.waitFor();
+    }
+  }
+
+  private static String readCpuList(String pid) throws IOException, InterruptedException {
+    String description = runTaskset("taskset", "-c", "-p", pid);
+    return description.substring(description.lastIndexOf(' ') + 1);
   }
 
   /** Returns the command prefix that pins a child process, or for null leaves it unpinned. */

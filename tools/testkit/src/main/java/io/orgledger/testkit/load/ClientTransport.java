@@ -8,10 +8,12 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
+import io.orgledger.ledger.entry.Entries;
+import io.orgledger.ledger.proto.PageRequest;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
-import io.orgledger.ledger.usage.UsageReport;
 import io.orgledger.testkit.load.Answer.Status;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,10 +67,20 @@ public final class ClientTransport implements Transport {
   @Override
   public void send(List<Operation> operations) {
     Operation first = operations.get(0);
-    if (first.event == null) {
+    if (first.isListing) {
+      var request = PageRequest.newBuilder().setLimit(Operation.LISTED_ENTRY_COUNT).build();
+      client
+          .query(KeySpace.getKey(first.keyIndex), Entries.LIST, request, ATTEMPT_TIMEOUT)
+          .thenAcceptAsync(
+              result -> onAnswer.accept(first, toAnswer(result, page -> "0")), eventLoop);
+    } else if (first.event == null) {
       client
           .query(KeySpace.getKey(first.keyIndex), Usage.READ, Empty.INSTANCE, ATTEMPT_TIMEOUT)
-          .thenAcceptAsync(result -> onAnswer.accept(first, toAnswer(result)), eventLoop);
+          .thenAcceptAsync(
+              result ->
+                  onAnswer.accept(
+                      first, toAnswer(result, usage -> usage.getTotal(meter).toPlainString())),
+              eventLoop);
     } else {
       bufferedWrites.addAll(operations);
       if (bufferedWrites.size() >= MAX_BUFFERED_WRITE_COUNT) {
@@ -93,7 +105,13 @@ public final class ClientTransport implements Transport {
   }
 
   private static Write<Empty> createUsageWrite(Event event) {
-    UsageEvent usage = UsageEvent.of(event.meter, event.quantity, event.timestamp);
+    UsageEvent usage =
+        new UsageEvent(
+            event.meter,
+            BigDecimal.valueOf(event.quantity),
+            event.timestamp,
+            event.properties.hashCode(),
+            event.properties);
     return Usage.newWrite(KeySpace.getKey(event.keyIndex), event.id, usage);
   }
 
@@ -128,10 +146,10 @@ public final class ClientTransport implements Transport {
     return new Answer(status, result.round(), result.version(), error);
   }
 
-  private Answer toAnswer(QueryResult<UsageReport> result) {
+  private static <R> Answer toAnswer(QueryResult<R> result, Function<R, String> getTotal) {
     return switch (result.status()) {
       case OK -> {
-        String total = result.requireValue().getTotal(meter).toPlainString();
+        String total = getTotal.apply(result.requireValue());
         yield new Answer(Status.READ, result.round(), result.version(), total);
       }
       case REJECTED -> Answer.ofFailure(Status.REJECTED, result.errorCode());

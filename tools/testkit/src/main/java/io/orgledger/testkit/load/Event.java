@@ -10,6 +10,9 @@ public final class Event {
   public final int quantity;
   public final Instant timestamp;
 
+  /** A JSON object, or empty. */
+  final String properties;
+
   /** Whether an answer said that the event is saved. */
   boolean isAcknowledged;
 
@@ -19,7 +22,8 @@ public final class Event {
   /** The version of the first {@code saved} answer, or 0. */
   long savedVersion;
 
-  Event(String id, int keyIndex, String meter, int quantity, Instant timestamp) {
+  Event(String id, int keyIndex, String meter, int quantity, Instant timestamp, String properties) {
+    this.properties = properties;
     this.id = id;
     this.keyIndex = keyIndex;
     this.meter = meter;

@@ -54,7 +54,11 @@ final class HttpCodec {
       head.append("GET /readyz HTTP/1.1\r\n");
     } else if (operations.get(0).event == null) {
       head.append("GET /v1/orgs/").append(KeySpace.getKey(operations.get(0).keyIndex));
-      head.append("/usage HTTP/1.1\r\n");
+      head.append(
+          operations.get(0).isListing
+              ? "/entries?limit=" + Operation.LISTED_ENTRY_COUNT
+              : "/usage");
+      head.append(" HTTP/1.1\r\n");
     } else {
       if (Debits.isEntry(meter)) {
         encodeDebit(requireNonNull(operations.get(0).event));
@@ -130,6 +134,7 @@ final class HttpCodec {
       body.append("\",\"org\":\"").append(KeySpace.KEY_PREFIX).append(event.keyIndex);
       body.append("\",\"meter\":\"").append(event.meter);
       body.append("\",\"quantity\":").append(event.quantity);
+      body.append(event.properties.isEmpty() ? "" : ",\"properties\":").append(event.properties);
       body.append(",\"timestamp\":\"").append(timestampText).append("\"},");
     }
     body.setLength(body.length() - 1);

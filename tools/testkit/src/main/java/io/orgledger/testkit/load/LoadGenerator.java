@@ -52,19 +52,23 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /**
-   * Writes once to every key of a store with {@code shardCount} shards, where each write takes its
-   * key over. It pauses while a write is slow: otherwise the window collects at the slowest shard,
-   * commits time out there, and replicas are sealed.
+   * Writes once to the first {@code keyCount} keys of a store with {@code shardCount} shards, where
+   * each write takes its key over. It pauses while a write is slow: otherwise the window collects
+   * at the slowest shard, commits time out there, and replicas are sealed.
    */
-  public CompletableFuture<Void> writeEveryColdKey(int shardCount) {
+  public CompletableFuture<Void> writeEveryColdKey(int shardCount, int keyCount) {
+    KeySpace keys = settings.keys();
     int totalWindow = Math.max(MAX_SWEEP_WINDOW, COLD_SWEEP_WINDOW_PER_SHARD * shardCount);
     return runSweep(
-        getWindowShare(Math.min(TOTAL_SWEEP_WINDOW, totalWindow)), SLOW_COLD_WRITE_NANOS);
+        new KeySpace(
+            Math.min(keyCount, keys.keyCount()), keys.partitionIndex(), keys.partitionCount()),
+        getWindowShare(Math.min(TOTAL_SWEEP_WINDOW, totalWindow)),
+        SLOW_COLD_WRITE_NANOS);
   }
 
   /** Writes one event to each key of the partition, which makes every key held. */
   public CompletableFuture<Void> writeEveryKey(int outstandingWriteCount) {
-    return runSweep(outstandingWriteCount, /* maxAgeNanos= */ Long.MAX_VALUE);
+    return runSweep(settings.keys(), outstandingWriteCount, /* maxAgeNanos= */ Long.MAX_VALUE);
   }
 
   /** Sends {@code workload} through {@code period}, and completes after the last answer. */
@@ -74,7 +78,8 @@ public final class LoadGenerator implements AutoCloseable {
     var random = new SplittableRandom(workload.seed() + keys.partitionIndex());
     return runPhase(
         () -> new WorkloadSource(workload, settings, sampler, random.split(), period),
-        workload.retriesRefusals());
+        workload.retriesRefusals(),
+        workload.mix().backoffNanos());
   }
 
   /** Starts no further operation, so that the current phase ends after its last answer. */
@@ -110,19 +115,20 @@ public final class LoadGenerator implements AutoCloseable {
     return Math.max(1, Math.min(MAX_SWEEP_WINDOW, totalWindow / settings.keys().partitionCount()));
   }
 
-  private CompletableFuture<Void> runSweep(int window, long maxAgeNanos) {
+  private CompletableFuture<Void> runSweep(KeySpace keys, int window, long maxAgeNanos) {
     int workerWindow = Math.max(1, window / workers.size());
     AtomicInteger nextOffset = new AtomicInteger();
     return runPhase(
-        () -> new SweepSource(settings.keys(), nextOffset, workerWindow, maxAgeNanos),
-        /* retriesRefusals= */ true);
+        () -> new SweepSource(keys, nextOffset, workerWindow, maxAgeNanos),
+        /* retriesRefusals= */ true,
+        Workload.Mix.PLAIN.backoffNanos());
   }
 
   private CompletableFuture<Void> runPhase(
-      Supplier<OperationSource> sources, boolean retriesRefusals) {
+      Supplier<OperationSource> sources, boolean retriesRefusals, long backoffNanos) {
     return CompletableFuture.allOf(
         workers.stream()
-            .map(worker -> worker.runPhase(sources.get(), retriesRefusals))
+            .map(worker -> worker.runPhase(sources.get(), retriesRefusals, backoffNanos))
             .toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.orgledger.testkit.load.Answer.Status;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Batches, sends and retries the operations of one generator thread, to which it is confined. */
 final class LoadWorker {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
   private static final int MAX_OUTSTANDING_COUNT = 500_000;
   private static final int MAX_QUANTITY = 1_000;
@@ -39,6 +39,7 @@ final class LoadWorker {
   private @Nullable OperationSource source;
   private Instant timestamp = Instant.EPOCH;
   private boolean retriesRefusals;
+  private long minBackoffNanos;
   private int outstandingCount;
 
   LoadWorker(
@@ -53,12 +54,14 @@ final class LoadWorker {
   }
 
   /** Runs a phase, which ends when all of its operations have. Callable from any thread. */
-  CompletableFuture<Void> runPhase(OperationSource phaseSource, boolean retriesRefusals) {
+  CompletableFuture<Void> runPhase(
+      OperationSource phaseSource, boolean retriesRefusals, long minBackoffNanos) {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     eventLoop.execute(
         () -> {
           source = phaseSource;
           this.retriesRefusals = retriesRefusals;
+          this.minBackoffNanos = minBackoffNanos;
           phase = completion;
           runTick(EpochClock.getNanos());
         });
@@ -79,7 +82,7 @@ final class LoadWorker {
     return outstandingCount;
   }
 
-  Event createEvent(int keyIndex, long nowNanos) {
+  Event createEvent(int keyIndex, long nowNanos, int propertyBytes) {
     long epochSecond = nowNanos / EpochClock.NANOS_PER_SECOND;
     if (timestamp.getEpochSecond() != epochSecond) {
       timestamp = Instant.ofEpochSecond(epochSecond);
@@ -88,7 +91,13 @@ final class LoadWorker {
     int meterCount = settings.meterCount();
     String meter =
         meterCount == 0 ? settings.meter() : settings.meter() + random.nextInt(meterCount);
-    return new Event(id, keyIndex, meter, 1 + random.nextInt(MAX_QUANTITY), timestamp);
+    byte[] randomBytes = new byte[propertyBytes * 3 / 4];
+    random.nextBytes(randomBytes);
+    String properties =
+        propertyBytes == 0
+            ? ""
+            : "{\"text\":\"" + Base64.getEncoder().encodeToString(randomBytes) + "\"}";
+    return new Event(id, keyIndex, meter, 1 + random.nextInt(MAX_QUANTITY), timestamp, properties);
   }
 
   /** Adds a write to the batch. The batch is scheduled at the arrival of its last write. */
@@ -103,9 +112,9 @@ final class LoadWorker {
     }
   }
 
-  void submitRead(int keyIndex, long arrivalNanos) {
+  void submitRead(int keyIndex, boolean isListing, long arrivalNanos) {
     if (outstandingCount < MAX_OUTSTANDING_COUNT) {
-      startOperations(List.of(new Operation(keyIndex, null)), arrivalNanos);
+      startOperations(List.of(new Operation(keyIndex, null, isListing)), arrivalNanos);
     }
   }
 
@@ -176,7 +185,7 @@ final class LoadWorker {
     if (isRetryable(operation, answer.status())
         && nowNanos - operation.scheduledNanos < settings.retryTimeout().toNanos()) {
       int doublings = Math.min(operation.attemptCount - 1, MAX_BACKOFF_DOUBLINGS);
-      long backoffNanos = MIN_BACKOFF_NANOS << doublings;
+      long backoffNanos = minBackoffNanos << doublings;
       retries.add(new Retry(nowNanos + backoffNanos + random.nextLong(backoffNanos), operation));
     } else {
       outstandingCount--;

@@ -4,10 +4,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A write or an owner read, from its scheduled send time through all of its attempts. */
 public final class Operation {
+  /** About 100 KB of a preloaded key. */
+  static final int LISTED_ENTRY_COUNT = 100;
+
   public final int keyIndex;
 
   /** The event to write, or null for a read. */
   public final @Nullable Event event;
+
+  /** Whether a read lists the key's entries, in place of its usage. */
+  final boolean isListing;
 
   long scheduledNanos;
   long attemptNanos;
@@ -21,6 +27,11 @@ public final class Operation {
   long minimumVersion;
 
   Operation(int keyIndex, @Nullable Event event) {
+    this(keyIndex, event, /* isListing= */ false);
+  }
+
+  Operation(int keyIndex, @Nullable Event event, boolean isListing) {
+    this.isListing = isListing;
     this.keyIndex = keyIndex;
     this.event = event;
   }

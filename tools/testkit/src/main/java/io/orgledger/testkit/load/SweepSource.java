@@ -41,7 +41,7 @@ final class SweepSource implements OperationSource {
       if (offset >= keys.getPartitionSize()) {
         return false;
       }
-      Event event = worker.createEvent(keys.getKeyIndex(offset), nowNanos);
+      Event event = worker.createEvent(keys.getKeyIndex(offset), nowNanos, /* propertyBytes= */ 0);
       sentEvents.add(new SentEvent(event, nowNanos));
       worker.submitWrite(event, nowNanos);
     }

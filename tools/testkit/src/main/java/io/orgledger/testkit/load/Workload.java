@@ -17,8 +17,42 @@ public record Workload(
     double duplicateFraction,
     double readFraction,
     boolean retriesRefusals,
-    long seed) {
+    long seed,
+    Mix mix) {
   public static final int HOT_KEY_INDEX = 0;
+
+  /** Creates a workload of events without properties, on all keys. */
+  public Workload(
+      Arrivals arrivals,
+      KeyDistribution distribution,
+      double hotKeyRate,
+      double duplicateFraction,
+      double readFraction,
+      boolean retriesRefusals,
+      long seed) {
+    this(
+        arrivals,
+        distribution,
+        hotKeyRate,
+        duplicateFraction,
+        readFraction,
+        retriesRefusals,
+        seed,
+        Mix.PLAIN);
+  }
+
+  /**
+   * The sizes of the requests, the keys that they address, and the delay of their retries.
+   *
+   * @param propertyBytes the length of each event's property of random text
+   * @param listingFraction listings of {@link Operation#LISTED_ENTRY_COUNT} entries per write
+   * @param activeKeyCount the keys from this index on get only the additional writes of a burst
+   * @param backoffNanos the least delay of a first retry, which doubles five times
+   */
+  public record Mix(
+      int propertyBytes, double listingFraction, int activeKeyCount, long backoffNanos) {
+    static final Mix PLAIN = new Mix(0, 0, Integer.MAX_VALUE, Duration.ofMillis(5).toNanos());
+  }
 
   /** When writes are sent. */
   public sealed interface Arrivals {}

@@ -54,8 +54,7 @@ final class WorkloadSource implements OperationSource {
       double factor = openLoop.burst().getFactor(nextArrivalNanos - period.getStartNanos());
       double rate = openLoop.writesPerSecond() * factor + workload.hotKeyRate();
       boolean isHotKey = random.nextDouble() * rate < workload.hotKeyRate();
-      int keyIndex =
-          isHotKey ? Workload.HOT_KEY_INDEX : sampler.drawKeyIndex(random, nextArrivalNanos);
+      int keyIndex = isHotKey ? Workload.HOT_KEY_INDEX : drawKeyIndex(factor, nextArrivalNanos);
       submitArrival(worker, keyIndex, nextArrivalNanos);
       double meanGapNanos = EpochClock.NANOS_PER_SECOND / rate * settings.threadCount();
       nextArrivalNanos += Math.round(random.nextExponential() * meanGapNanos);
@@ -67,8 +66,16 @@ final class WorkloadSource implements OperationSource {
     for (int count = 0;
         worker.getOutstandingCount() < limit && count < MAX_ARRIVALS_PER_CALL;
         count++) {
-      submitArrival(worker, sampler.drawKeyIndex(random, nowNanos), nowNanos);
+      submitArrival(worker, drawKeyIndex(/* burstFactor= */ 1, nowNanos), nowNanos);
     }
+  }
+
+  private int drawKeyIndex(double burstFactor, long nanos) {
+    int keyCount = settings.keys().keyCount();
+    int activeKeyCount = workload.mix().activeKeyCount();
+    return activeKeyCount < keyCount && random.nextDouble() * burstFactor > 1
+        ? random.nextInt(activeKeyCount, keyCount)
+        : sampler.drawKeyIndex(random, nanos) % activeKeyCount;
   }
 
   private void submitArrival(LoadWorker worker, int keyIndex, long arrivalNanos) {
@@ -79,12 +86,16 @@ final class WorkloadSource implements OperationSource {
     if (eventCount > 0 && random.nextDouble() < workload.duplicateFraction()) {
       event = recentEvents[random.nextInt((int) Math.min(eventCount, RECENT_EVENT_COUNT))];
     } else {
-      event = worker.createEvent(keyIndex, arrivalNanos);
+      event = worker.createEvent(keyIndex, arrivalNanos, workload.mix().propertyBytes());
       recentEvents[(int) (eventCount++ % RECENT_EVENT_COUNT)] = event;
     }
     worker.submitWrite(event, arrivalNanos);
     if (random.nextDouble() < workload.readFraction()) {
-      worker.submitRead(keyIndex, arrivalNanos);
+      worker.submitRead(keyIndex, /* isListing= */ false, arrivalNanos);
+    }
+    double listingFraction = workload.mix().listingFraction();
+    if (listingFraction > 0 && random.nextDouble() < listingFraction) {
+      worker.submitRead(keyIndex, /* isListing= */ true, arrivalNanos);
     }
   }
 }
