@@ -34,6 +34,10 @@ public final class Call {
   long admissionNanos;
   long firstAttemptNanos;
   long lastAttemptNanos;
+
+  /** The sequence number of the current attempt in the window of its link. */
+  long windowSequence;
+
   int failureCount;
 
   /** Whether the latest failure was a refusal for overload, and the number of such refusals. */
@@ -43,6 +47,9 @@ public final class Call {
 
   /** The earliest time of the next attempt of a slow call. */
   long retryNanos;
+
+  /** When the call began to wait for its link. */
+  long queuedNanos;
 
   boolean hinted;
   boolean completed;

@@ -77,6 +77,11 @@ final class CallTable {
     return drained;
   }
 
+  /** Returns whether {@code byteCount} exceeds what remains free, and twice an equal share. */
+  synchronized boolean exceedsShare(long byteCount, int shareCount) {
+    return byteCount > Math.max(maxPendingBytes - pendingBytes, 2 * pendingBytes / shareCount);
+  }
+
   /** Sets the result; its callback runs after the other results of this loop turn are known. */
   void completeCall(Call call, Response result) {
     call.completed = true;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.SendWindow;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.network.Linger;
 import io.orgledger.internal.placement.Member;
@@ -67,6 +68,12 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
 
   private static final long RECENT_FRAME_NANOS = MILLISECONDS.toNanos(1_000);
 
+  /** One client cannot know how many others share the replica. */
+  private static final int MIN_WINDOW = 64;
+
+  /** The number of responses over which {@link #meanAttemptNanos} is averaged. */
+  private static final int AVERAGED_ATTEMPT_COUNT = 256;
+
   private enum State {
     CONNECTING,
     READY,
@@ -77,7 +84,11 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private final Scheduler loop;
   private final Connector connector;
   private final Router router;
-  private final List<Call> waitingCalls = new ArrayList<>();
+  private final WaitingCalls waitingCalls = new WaitingCalls();
+
+  /** Null until a frame shows that the replica sends receipts, which release 0.3.0 does not. */
+  private @Nullable SendWindow window;
+
   private Map<Long, Call> callsByAttemptId = new HashMap<>();
   private State state = State.CONNECTING;
   private @Nullable FrameChannel connection;
@@ -96,6 +107,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   private long reportedFingerprint;
   private long fetchedFingerprint;
   private long lastFrameNanos;
+  private long meanAttemptNanos;
   private long connectNanos;
 
   /** The shortest time in which this connection has opened, or has answered an attempt. */
@@ -168,10 +180,42 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
   }
 
   void sendCall(Call call, long nowNanos) {
-    if (state != State.READY) {
-      waitingCalls.add(call);
-      return;
+    if (maySendCall()) {
+      startAttempt(call, nowNanos);
+    } else {
+      waitingCalls.addCall(call, nowNanos);
     }
+  }
+
+  WaitingCalls getWaitingCalls() {
+    return waitingCalls;
+  }
+
+  private boolean maySendCall() {
+    return state == State.READY && (window == null || !window.isFull());
+  }
+
+  /**
+   * Refuses the calls that have waited until too little of their timeout remains, since an attempt
+   * that times out costs the replica as much as one that succeeds.
+   */
+  private void sendWaitingCalls() {
+    long nowNanos = loop.getNanos();
+    long requiredNanos = 3 * meanAttemptNanos + RESPONSE_MARGIN_NANOS;
+    while (!waitingCalls.isEmpty() && maySendCall()) {
+      Call call = waitingCalls.removeCall();
+      if (call.completed) {
+        continue;
+      }
+      if (call.deadlineNanos - nowNanos > Math.min(requiredNanos, nowNanos - call.queuedNanos)) {
+        startAttempt(call, nowNanos);
+      } else {
+        router.refuseCall(call);
+      }
+    }
+  }
+
+  private void startAttempt(Call call, long nowNanos) {
     long marginNanos = RESPONSE_MARGIN_NANOS + roundTripNanos;
     // The replica gets at least half of the remaining time, and a round trip must fit in the rest.
     if (call.isTooLateForAttempt(nowNanos, marginNanos + roundTripNanos)) {
@@ -190,6 +234,13 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
                 (int) Math.max(1, NANOSECONDS.toMillis(Math.min(timeoutNanos, maxTimeoutNanos))))
             .addRequests(call.request);
     batchBytes += call.requestBytes;
+    if (window != null) {
+      call.windowSequence = window.addRequest(call.requestBytes);
+      if (window.isReceiptDue()) {
+        currentBatch.setPing(true);
+        window.onReceiptRequested(attemptId, nowNanos);
+      }
+    }
     if (currentBatch.getRequestsCount() >= ClientProtocol.MAX_BATCH_COUNT
         || batchBytes >= ClientProtocol.MAX_BATCH_BYTES) {
       sendBatch();
@@ -213,6 +264,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
    * replica.
    */
   void runTick() {
+    sendWaitingCalls();
     if (updateReceivedBytes()) {
       // A large response is in transit.
       silentTickCount = 0;
@@ -226,8 +278,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       if (++silentTickCount >= RECONNECT_TICK_COUNT) {
         openConnection();
       }
-    } else if (pingPending
-        || (!callsByAttemptId.isEmpty() && (batch == null || unansweredBytes > 0))) {
+    } else if (pingPending || (!isIdle() && (batch == null || unansweredBytes > 0))) {
       // A frame that lingers here starts no silence.
       silentTickCount++;
       if (pingPending
@@ -287,12 +338,18 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       Call call = callsByAttemptId.remove(attemptId);
       if (call != null) {
         if (call.currentAttemptId == attemptId) {
-          roundTripNanos = Math.min(roundTripNanos, lastFrameNanos - call.lastAttemptNanos);
+          recordResponse(call, frame.getResponses(index));
         }
         router.handleResponse(call, attemptId, frame.getResponses(index));
       }
     }
+    if (window != null) {
+      window.onReceipt(frame.getLastAttemptId(), MIN_WINDOW, lastFrameNanos);
+    } else if (frame.hasLastAttemptId()) {
+      window = new SendWindow(MIN_WINDOW);
+    }
     transitionTo(State.READY);
+    sendWaitingCalls();
     router.handleFrame(this);
   }
 
@@ -302,6 +359,7 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
       return;
     }
     connection = null;
+    window = null;
     silentTickCount = 0;
     silent &= cause != CloseCause.REFUSED;
     denied = cause == CloseCause.DENIED;
@@ -335,11 +393,9 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     dispatchWaitingCalls();
   }
 
-  /** Routes the calls that wait for the connection again. */
+  /** Routes the calls that wait for the connection or its window again. */
   void dispatchWaitingCalls() {
-    List<Call> calls = List.copyOf(waitingCalls);
-    waitingCalls.clear();
-    router.dispatchCalls(calls);
+    router.dispatchCalls(waitingCalls.removeCalls());
   }
 
   private void openConnection() {
@@ -356,6 +412,17 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     getBatch().setPing(true);
     pingPending = true;
     sendBatch();
+  }
+
+  private void recordResponse(Call call, Response response) {
+    long attemptNanos = lastFrameNanos - call.lastAttemptNanos;
+    roundTripNanos = Math.min(roundTripNanos, attemptNanos);
+    if (response.getStatus() != Response.Status.STATUS_UNAVAILABLE) {
+      meanAttemptNanos += (attemptNanos - meanAttemptNanos) / AVERAGED_ATTEMPT_COUNT;
+    }
+    if (window != null) {
+      window.onResponse(call.windowSequence);
+    }
   }
 
   private void finishAttempt(long attemptId, Response response) {
@@ -393,6 +460,10 @@ final class ReplicaLink implements Connection.Listener<ReplicaFrame> {
     if (connection != null && connection.send(frame)) {
       connection.flush();
       return;
+    }
+    if (window != null) {
+      // The frame may have had the only request for a receipt.
+      window.reopen();
     }
     Response unsent =
         Messages.createError(

@@ -91,7 +91,9 @@ final class Router {
         continue;
       }
       ReplicaLink link = selectLink(call);
-      if (link != null) {
+      if (link != null && exceedsShare(call, link.getWaitingCalls(), nowNanos)) {
+        refuseCall(call);
+      } else if (link != null) {
         link.sendCall(call, nowNanos);
         hintSuccessor(call);
       } else if (seeds.stream().allMatch(seed -> getLink(seed).isDenied())) {
@@ -100,6 +102,24 @@ final class Router {
         unroutedCalls.add(call);
       }
     }
+  }
+
+  /** Neither one key nor one slow replica may take the memory that the other calls need. */
+  private boolean exceedsShare(Call call, WaitingCalls backlog, long nowNanos) {
+    if (backlog.getBacklogNanos(nowNanos) < SLOW_CALL_NANOS) {
+      return false;
+    }
+    long keyBytes = backlog.countCalls(call.keyHash) * call.getHeapBytes();
+    return calls.exceedsShare(keyBytes, /* shareCount= */ Integer.MAX_VALUE)
+        || calls.exceedsShare(
+            backlog.getHeapBytes(), Math.max(1, view.getCandidateReplicas().size()));
+  }
+
+  /** Ends a call that its replica has no capacity for, without another attempt. */
+  void refuseCall(Call call) {
+    calls.completeCall(
+        call,
+        call.createFailure(ErrorCodes.OVERLOADED, "the key's replica has a backlog of requests"));
   }
 
   /** A call that bypasses a silent owner does not reach the successor, which could read ahead. */

@@ -15,8 +15,6 @@ public final class QueueLimit {
   /** Above what waits for one peer, or for takeovers, in a failover at the design load. */
   public static final int MIN_LIMIT = 1024;
 
-  private static final int MIN_HEAVY_LIMIT = MIN_LIMIT / 4;
-
   private static final int MAX_UNCONFIRMED_COUNT = MIN_LIMIT / 4;
 
   /** Spans several commits, whose answers arrive together. */
@@ -34,14 +32,16 @@ public final class QueueLimit {
   private static final double RATE_DECAY_FACTOR = 0.9;
 
   private final long maxDelayNanos;
+  private final int minLimit;
+  private final int minHeavyLimit;
   private int requestCount;
   private int lightRequestCount;
   private long windowStartNanos;
 
-  /** The count has not been below {@link #MIN_LIMIT} in this window. */
+  /** The count has not been below {@link #minLimit} in this window. */
   private boolean windowHadBacklog;
 
-  /** The count has not been below {@link #MIN_HEAVY_LIMIT} in this window. */
+  /** The count has not been below {@link #minHeavyLimit} in this window. */
   private boolean windowWasSaturated;
 
   /** The previous window was saturated, so {@link #capacity} is not just the rate of arrivals. */
@@ -73,7 +73,14 @@ public final class QueueLimit {
   private long lastDepartedSequence;
 
   public QueueLimit(long maxDelayNanos, long nowNanos) {
+    this(maxDelayNanos, MIN_LIMIT, nowNanos);
+  }
+
+  /** Creates a limit that admits {@code minLimit} requests whatever the rate. */
+  public QueueLimit(long maxDelayNanos, int minLimit, long nowNanos) {
     this.maxDelayNanos = maxDelayNanos;
+    this.minLimit = minLimit;
+    minHeavyLimit = minLimit / 4;
     lastProbeNanos = nowNanos;
     windowStartNanos = nowNanos;
   }
@@ -91,13 +98,13 @@ public final class QueueLimit {
    * ones get twice, so that a server can refuse them first, unparsed.
    */
   public boolean admitsRequest(boolean isHeavy, long nowNanos) {
-    if (requestCount < MIN_HEAVY_LIMIT || !isCongested(nowNanos)) {
+    if (requestCount < minHeavyLimit || !isCongested(nowNanos)) {
       return true;
     }
     return isHeavy
         ? getBacklog(requestCount + (overloaded ? inServiceCount : 0))
-            < Math.max(MIN_HEAVY_LIMIT, capacity / 2)
-        : getLightBacklog() < MIN_LIMIT + 2 * capacity;
+            < Math.max(minHeavyLimit, capacity / 2)
+        : getLightBacklog() < minLimit + 2 * capacity;
   }
 
   /**
@@ -107,7 +114,7 @@ public final class QueueLimit {
   public boolean predictsTimeout(long timeoutNanos, long nowNanos) {
     advanceWindow(nowNanos);
     return isCapacityMeasured
-        && getLightBacklog() >= Math.max(MIN_LIMIT, capacity * timeoutNanos / 2 / maxDelayNanos);
+        && getLightBacklog() >= Math.max(minLimit, capacity * timeoutNanos / 2 / maxDelayNanos);
   }
 
   /**
@@ -148,8 +155,8 @@ public final class QueueLimit {
   public void removeRequests(int count, boolean isHeavy) {
     requestCount -= count;
     lightRequestCount -= isHeavy ? 0 : count;
-    windowHadBacklog &= requestCount >= MIN_LIMIT;
-    windowWasSaturated &= requestCount >= MIN_HEAVY_LIMIT;
+    windowHadBacklog &= requestCount >= minLimit;
+    windowWasSaturated &= requestCount >= minHeavyLimit;
   }
 
   /**
@@ -228,11 +235,11 @@ public final class QueueLimit {
     }
     inServiceCount = (int) (capacity * baseServiceNanos / maxDelayNanos);
     isCapacityMeasured = windowWasSaturated && windowDepartureCount > 0;
-    windowWasSaturated = requestCount >= MIN_HEAVY_LIMIT;
+    windowWasSaturated = requestCount >= minHeavyLimit;
     windowStartNanos = nowNanos;
     windowDepartureCount = 0;
     windowDelayNanos = 0;
     windowServiceNanos = 0;
-    windowHadBacklog = requestCount >= MIN_LIMIT;
+    windowHadBacklog = requestCount >= minLimit;
   }
 }

@@ -24,7 +24,11 @@ public final class AdmissionController {
   /** For the queues that delay no request of another loaded key. */
   public static final long MAX_LOW_PRIORITY_DELAY_NANOS = SECONDS.toNanos(1);
 
+  /** For {@link ForwardWindows}. With 150 ms, the takeovers after a crash caused refusals. */
+  private static final long MAX_WINDOW_DELAY_NANOS = MAX_LOW_PRIORITY_DELAY_NANOS / 2;
+
   private final Scheduler scheduler;
+  private final ForwardWindows windows;
   private final long maxColdCallCount;
   private final QueueLimit coldKeys;
   private final QueueLimit stalledCalls;
@@ -39,7 +43,8 @@ public final class AdmissionController {
   private long lastNewForwardNanos;
   private volatile boolean peersOverloaded;
 
-  AdmissionController(Scheduler scheduler, long maxColdCallCount) {
+  AdmissionController(Scheduler scheduler, ForwardWindows windows, long maxColdCallCount) {
+    this.windows = windows;
     this.scheduler = scheduler;
     this.maxColdCallCount = maxColdCallCount;
     coldKeys = new QueueLimit(MAX_LOW_PRIORITY_DELAY_NANOS, scheduler.getNanos());
@@ -92,6 +97,9 @@ public final class AdmissionController {
 
   /** A call that {@code isAdmitted} already is counted, and never refused. */
   boolean tryQueueForPeer(Call call, long logId, boolean usesLane, boolean isAdmitted) {
+    if (!usesLane && !call.isResend() && !windows.admitsCall(logId)) {
+      return false;
+    }
     boolean isOvertaken = usesLane && call.heavy;
     Map<Long, QueueLimit> queuesByLogId = isOvertaken ? lanesByLogId : peersByLogId;
     QueueLimit peer = queuesByLogId.get(logId);
@@ -112,7 +120,7 @@ public final class AdmissionController {
     }
     allPeers.addRequests(1, call.heavy);
     lastNewForwardNanos = isExempt ? lastNewForwardNanos : scheduler.getEventNanos();
-    updateOverload();
+    countChange();
     return true;
   }
 
@@ -161,7 +169,7 @@ public final class AdmissionController {
       }
     } else if (queue != stalledCalls) {
       allPeers.removeRequests(1, call.heavy);
-      updateOverload();
+      countChange();
     }
   }
 
@@ -170,20 +178,30 @@ public final class AdmissionController {
     lanesByLogId.keySet().removeIf(logId -> !view.isLive(logId));
   }
 
-  /** A peer counts with at most twice its capacity, so the slow ones must be the majority. */
-  private void updateOverload() {
-    if (++changeCount % (QueueLimit.MIN_LIMIT / 16) != 0) {
-      return;
+  private void countChange() {
+    if (++changeCount % (QueueLimit.MIN_LIMIT / 16) == 0
+        || (peersOverloaded && allPeers.getRequestCount() == 0)) {
+      updateOverload();
     }
+  }
+
+  /** A peer counts with at most twice its capacity, so the slow ones must be the majority. */
+  void updateOverload() {
     long backlog = 0;
+    long windowBacklog = 0;
     long nowNanos = scheduler.getEventNanos();
-    // Only the answer to a new forward shows that the backlog has left the link, as cold keys do.
-    if (allPeers.isCongested(nowNanos) && nowNanos - lastNewForwardNanos < MAX_DELAY_NANOS) {
-      for (QueueLimit peer : peersByLogId.values()) {
-        backlog += Math.min(peer.getLightBacklog(), (long) (2 * peer.getCapacity()));
+    if (allPeers.isCongested(nowNanos) && allPeers.getRequestCount() > 0) {
+      windowBacklog = windows.countBacklog();
+      // Only the answer to a new forward shows that the backlog has left the link, as cold keys do.
+      if (nowNanos - lastNewForwardNanos < MAX_DELAY_NANOS) {
+        for (QueueLimit peer : peersByLogId.values()) {
+          backlog += Math.min(peer.getLightBacklog(), (long) (2 * peer.getCapacity()));
+        }
       }
     }
-    boolean isOverloaded = backlog > Math.max(QueueLimit.MIN_LIMIT, allPeers.getCapacity());
+    boolean isOverloaded =
+        backlog > Math.max(QueueLimit.MIN_LIMIT, allPeers.getCapacity())
+            || windowBacklog > allPeers.getCapacity() * MAX_WINDOW_DELAY_NANOS / MAX_DELAY_NANOS;
     if (peersOverloaded != isOverloaded) {
       peersOverloaded = isOverloaded;
     }

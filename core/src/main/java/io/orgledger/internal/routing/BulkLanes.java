@@ -48,9 +48,14 @@ final class BulkLanes {
     }
   }
 
+  /** A request for a receipt, with the {@link Lane#sentCount} that it covers. */
+  private record Mark(long receiptId, long sentCount) {}
+
   private final class Lane {
     final long logId;
     final Queue<Item> items = new ArrayDeque<>();
+
+    final Queue<Mark> marks = new ArrayDeque<>();
 
     // Running totals of the calls, weighted by their size.
     long sentCount;
@@ -77,6 +82,7 @@ final class BulkLanes {
     void advance(boolean skipsPacing) {
       long nowNanos = scheduler.getEventNanos();
       if (isWindowFull() && nowNanos - lastSendNanos >= RECEIPT_TIMEOUT_NANOS) {
+        marks.clear();
         receivedCount = sentCount;
       }
       Item first = items.peek();
@@ -111,7 +117,7 @@ final class BulkLanes {
     void requestReceiptIfDue() {
       if (sentCount - requestedCount >= windowCount / 2) {
         requestedCount = sentCount;
-        outbox.getMessage(logId, 0).setReceiptRequest(sentCount);
+        marks.add(new Mark(outbox.requestReceipt(logId), sentCount));
       }
     }
 
@@ -163,17 +169,24 @@ final class BulkLanes {
     return lane != null && lane.isWindowFull();
   }
 
-  void onReceipt(long logId, long receivedCount) {
+  void onReceipt(long logId, long receiptId) {
     Lane lane = lanesByLogId.get(logId);
     if (lane != null) {
-      lane.receivedCount = Math.max(lane.receivedCount, Math.min(lane.sentCount, receivedCount));
+      while (!lane.marks.isEmpty() && lane.marks.element().receiptId() <= receiptId) {
+        lane.receivedCount = lane.marks.remove().sentCount();
+      }
       lane.advance(/* skipsPacing= */ false);
     }
   }
 
   /** Reopens the window, since its receipts may be among the lost messages. */
   void onMessagesLost(long logId) {
-    onReceipt(logId, Long.MAX_VALUE);
+    Lane lane = lanesByLogId.get(logId);
+    if (lane != null) {
+      lane.marks.clear();
+      lane.receivedCount = lane.sentCount;
+      lane.advance(/* skipsPacing= */ false);
+    }
   }
 
   /** Forgets the lanes of ended logs, whose calls the router has routed again. */

@@ -22,7 +22,7 @@ public final class Call {
     ARRIVED,
     /** In the {@link LocalKeys}: for a takeover, a page or a commit. */
     LOCAL,
-    /** In the {@link BulkLanes}, until its forward may be sent. */
+    /** In the {@link BulkLanes} or {@link ForwardWindows}, until its forward may be sent. */
     QUEUED,
     FORWARDED,
     /** In the router, until its next attempt. */
@@ -91,6 +91,9 @@ public final class Call {
   @Nullable QueueLimit queue;
 
   long queueSequence;
+
+  /** The sequence number of the latest attempt in its {@link ForwardWindows} window, or 0. */
+  long windowSequence;
 
   // What the holder has done for the call so far, which a reroute keeps.
   public int absentPageCount;

@@ -12,7 +12,8 @@ import java.util.function.BiConsumer;
  * peer are collected for longer, since a packet for each forward and resend would keep it slow.
  */
 public final class PeerOutbox {
-  private static final int MAX_MESSAGE_BYTES = 256 << 10;
+  /** From 64 KiB on, a message has another connection, where a receipt request overtakes it. */
+  private static final int MAX_MESSAGE_BYTES = 60 << 10;
 
   /** An upper estimate of an item's size without its variable-length payload. */
   private static final int ITEM_BYTES = 128;
@@ -23,6 +24,8 @@ public final class PeerOutbox {
 
   /** The peers in their linger, each with its next message. */
   private final Map<Long, Draft> lingeringDrafts = new LinkedHashMap<>();
+
+  private long lastReceiptId;
 
   private static final class Draft {
     OwnershipMessage.Builder message = OwnershipMessage.newBuilder();
@@ -51,6 +54,12 @@ public final class PeerOutbox {
     }
     draft.sizeBytes += ITEM_BYTES + payloadBytes;
     return draft.message;
+  }
+
+  /** Asks {@code logId} for a receipt of all messages so far, and returns its increasing id. */
+  long requestReceipt(long logId) {
+    getMessage(logId, 0).setReceiptRequest(++lastReceiptId);
+    return lastReceiptId;
   }
 
   /** Delays the messages to {@code logId} by up to {@code lingerNanos} from now. */

@@ -42,7 +42,7 @@ final class PrefetchHints {
     List<Call> calls =
         pending.selectCalls(
             call ->
-                (call.location == Location.FORWARDED || call.location == Location.DELAYED)
+                (call.hasTarget() || call.location == Location.DELAYED)
                     && !call.hinted
                     && suspectLogIds.contains(call.targetLogId));
     Placement placement = membership.getView().getPlacement();

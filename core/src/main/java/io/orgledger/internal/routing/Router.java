@@ -57,6 +57,7 @@ public final class Router {
   private final WriteTimer timer;
   private final RelayTable relays;
   private final BulkLanes lanes;
+  private final ForwardWindows windows;
   private final Supplier<FeatureLevel> featureLevel;
   private final Metrics.Counter relayedCount;
   private final ExplainTimeoutHandler explainTimeouts;
@@ -84,12 +85,18 @@ public final class Router {
       Metrics metrics) {
     this.featureLevel = featureLevel;
     this.scheduler = scheduler;
+    outbox = new PeerOutbox(scheduler, this::sendMessage);
+    windows =
+        new ForwardWindows(
+            scheduler,
+            outbox,
+            this::sendForward,
+            call -> refuseCall(call, ErrorResponses.OVERLOADED));
     // Cold keys leave most of the budget to loaded ones.
     admission =
         new AdmissionController(
-            scheduler, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
+            scheduler, windows, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
     this.membership = membership;
-    outbox = new PeerOutbox(scheduler, this::sendMessage);
     relays = new RelayTable(scheduler, membership::isSuspected);
     lanes = new BulkLanes(scheduler, outbox, this::sendForward);
     relayedCount = metrics.getCounter("relayed_forwards_total");
@@ -106,7 +113,7 @@ public final class Router {
     explainTimeouts = new ExplainTimeoutHandler(scheduler, metrics.getProblems(), responder);
     sweeper =
         new CallSweeper(
-            scheduler, membership, pending, responder, outbox, relays, this::route, metrics);
+            scheduler, membership, pending, responder, outbox, relays, this::resendCall, metrics);
     metrics.setGauge("pending_requests", pending::getCount);
   }
 
@@ -148,10 +155,13 @@ public final class Router {
               forward));
     }
     if (message.getReceiptRequest() != 0) {
-      outbox.getMessage(senderLogId, 0).setReceipt(message.getReceiptRequest());
+      OwnershipMessage.Builder reply = outbox.getMessage(senderLogId, 0);
+      reply.setReceipt(Math.max(reply.getReceipt(), message.getReceiptRequest()));
     }
     if (message.getReceipt() != 0) {
       lanes.onReceipt(senderLogId, message.getReceipt());
+      windows.onReceipt(senderLogId, message.getReceipt());
+      admission.updateOverload();
     }
     if (message.getOffersCount() > 0 && !arrivedCalls.isEmpty()) {
       // The head puts of the offered keys start in the next event, and save the writes that wait.
@@ -184,6 +194,7 @@ public final class Router {
     admission.onViewChanged(membership.getView());
     relays.onViewChanged(membership.getView());
     lanes.onViewChanged(membership.getView());
+    windows.onViewChanged(membership.getView());
     pending
         .selectCalls(
             call ->
@@ -220,6 +231,7 @@ public final class Router {
     calls.forEach(this::delayCall);
     sweeper.hintIfSuspected(logId);
     lanes.onMessagesLost(logId);
+    windows.onMessagesLost(logId);
   }
 
   /** Answers the pending writes to held keys whose input exceeds {@code maxInputBytes}. */
@@ -367,6 +379,16 @@ public final class Router {
     }
   }
 
+  /** A second attempt for a holder that has not read the earlier forwards would only load it. */
+  private void resendCall(Call call) {
+    Member target = membership.getView().findTarget(call.keyHash);
+    if (target == null
+        || target.logId() != call.targetLogId
+        || !windows.isWindowFull(call.targetLogId)) {
+      route(call);
+    }
+  }
+
   /**
    * An overdue attempt is resent through another relay, since direct resends from every replica
    * would keep a slow holder slow. One that was lost or returned is resent directly.
@@ -446,8 +468,8 @@ public final class Router {
   private boolean tryForward(Call call, long logId, Hop hop) {
     RelayTable.Entry hotKey = hop == Hop.RELAY ? null : relays.findHotKey(call.keyHash);
     // Release 0.2.0 sends no receipts.
-    boolean usesLane =
-        hotKey != null || (call.heavy && featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3));
+    boolean hasReceipts = featureLevel.get().isAtLeast(FeatureLevel.LEVEL_3);
+    boolean usesLane = hotKey != null || (call.heavy && hasReceipts);
     // A relay refuses only for a holder that has stopped taking its forwards, not for its own load.
     boolean isAdmitted = hotKey != null && !lanes.isWindowFull(logId) && isRelaying(call);
     if (!admission.tryQueueForPeer(call, logId, usesLane, isAdmitted)) {
@@ -459,12 +481,17 @@ public final class Router {
     call.enterStage(WriteStage.FORWARD, scheduler);
     call.attempt++;
     call.hop = hop;
+    call.windowSequence = 0;
     call.targetLogId = logId;
     call.routedNanos = scheduler.getEventNanos();
     if (usesLane) {
       lanes.addCall(call, selectLimits(call, hotKey));
     } else {
-      sendForward(call);
+      if (hasReceipts) {
+        windows.addCall(call);
+      } else {
+        sendForward(call);
+      }
       lanes.joinPacket(logId);
     }
     return true;
@@ -529,6 +556,7 @@ public final class Router {
       long serviceNanos = MILLISECONDS.toNanos(answer.getServiceMillis());
       admission.recordAnswer(call, serviceNanos, nowNanos);
       relays.recordAnswer(call, serviceNanos, nowNanos);
+      windows.onAnswer(call);
     }
     if (latest && answer.getRetry()) {
       if (localKeys != null && localKeys.onHolderRefusal(call.getKey(), call.targetLogId)) {

@@ -32,6 +32,7 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
   private final FrameChannel connection;
   private ReplicaFrame.@Nullable Builder batch;
   private int batchBytes;
+  private long lastAttemptId;
   private boolean closed;
 
   /**
@@ -61,6 +62,7 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
       if (index % CpuCache.GROUP_SIZE == 0) {
         touchRequests(frame, index);
       }
+      lastAttemptId = Math.max(lastAttemptId, frame.getAttemptIds(index));
       submitRequest(
           frame.getAttemptIds(index), frame.getRequests(index), frame.getTimeoutsMillis(index));
     }
@@ -155,6 +157,7 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
     }
     ReplicaFrame frame =
         batch
+            .setLastAttemptId(lastAttemptId)
             .setViewFingerprint(engine.getView().getFingerprint())
             .addAllCompletedJoinerLogIds(engine.getCompletedJoinerLogIds())
             .build();

@@ -13,6 +13,10 @@ final class CpuPacer {
   static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
   private static final double TARGET_LOAD = 0.5;
+
+  /** Each move from an overloaded holder shortens a delay that is longer than the one it causes. */
+  private static final double RELIEF_TARGET_LOAD = 0.9;
+
   private static final double INITIAL_KEYS_PER_SECOND = 100;
 
   /** Keys also move on a machine that its requests alone keep above the target. */
@@ -34,6 +38,7 @@ final class CpuPacer {
   private long refillNanos;
   private long sampleNanos;
   private boolean wasExhausted;
+  private double targetLoad = TARGET_LOAD;
 
   CpuPacer(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -50,6 +55,10 @@ final class CpuPacer {
    */
   void beginSlowStart() {
     keysPerSecond = SLOW_START_KEYS_PER_SECOND;
+  }
+
+  void setRelieving(boolean isRelieving) {
+    targetLoad = isRelieving ? RELIEF_TARGET_LOAD : TARGET_LOAD;
   }
 
   /** Returns whether a batch of any size may start now. */
@@ -79,7 +88,7 @@ final class CpuPacer {
       return;
     }
     // The root damps the loop: a move uses most of its CPU a few store requests after its start.
-    double factor = Math.min(wasExhausted ? MAX_INCREASE_FACTOR : 1, Math.sqrt(TARGET_LOAD / load));
+    double factor = Math.min(wasExhausted ? MAX_INCREASE_FACTOR : 1, Math.sqrt(targetLoad / load));
     keysPerSecond =
         keysPerSecond < MIN_KEYS_PER_SECOND
             ? keysPerSecond * SLOW_START_INCREASE_FACTOR

@@ -115,6 +115,8 @@ final class HandoffReceiver {
           MILLISECONDS.toNanos(
               Math.max(0, Math.min(Integer.MAX_VALUE, proposal.getDeadlineMillis())));
       transfers.submitWithDeadline(delayNanos, () -> grantBatch(batch));
+    } else if (proposal.getIsOverloaded()) {
+      transfers.submitForRelief(() -> grantBatch(batch));
     } else {
       transfers.submitInBackground(() -> grantBatch(batch));
     }

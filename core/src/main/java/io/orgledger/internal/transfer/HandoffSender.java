@@ -49,8 +49,9 @@ final class HandoffSender {
   private static final int MAX_PROPOSED_KEY_COUNT = HandoffReceiver.MAX_QUEUED_KEY_COUNT / 2;
 
   /**
-   * A replica that has lowered its weight has no spare CPU to pace its moves by, and slow passes
-   * through its event queue. It keeps this many keys proposed, and its successors set the pace.
+   * A replica that is overloaded or has lowered its weight has no spare CPU to pace its moves by,
+   * and slow passes through its event queue. It keeps this many keys proposed, and its successors
+   * set the pace.
    */
   private static final int MAX_SHED_KEY_COUNT = 256;
 
@@ -79,6 +80,7 @@ final class HandoffSender {
   private final KeyTable keys;
   private final ReleasedRounds releasedRounds;
   private final PeerOutbox outbox;
+  private final SaturationDetector saturation;
   private final Metrics.Counter releaseCount;
   private final Map<String, Move> moves = new LinkedHashMap<>();
 
@@ -121,6 +123,7 @@ final class HandoffSender {
     this.keys = keys;
     this.releasedRounds = releasedRounds;
     this.outbox = outbox;
+    saturation = new SaturationDetector(scheduler);
     releaseCount = metrics.getCounter("releases_total");
   }
 
@@ -247,18 +250,22 @@ final class HandoffSender {
       int nextSize = requireNonNull(waitingMovesBySuccessor.get(successorLogId)).size();
       double share = (double) Math.min(nextSize, MAX_BATCH_KEY_COUNT) / waitingCount;
       transfers.submitWithDeadline((long) (getRemainingDrainNanos() * share), task);
-    } else if (placement.isShedding()) {
-      transfers.submitWithDeadline(0, task);
+    } else if (needsRelief()) {
+      transfers.submitFirst(task);
     } else {
       transfers.submitInBackground(task);
     }
+  }
+
+  private boolean needsRelief() {
+    return placement.isShedding() || saturation.isSaturated();
   }
 
   private boolean isAwaitingGrants() {
     int proposedCount = moves.size() - waitingCount;
     return placement.isDraining()
         ? proposedCount >= MAX_PROPOSED_KEY_COUNT
-        : proposedCount >= MAX_SHED_KEY_COUNT && placement.isShedding();
+        : proposedCount >= MAX_SHED_KEY_COUNT && needsRelief();
   }
 
   private long getRemainingDrainNanos() {
@@ -268,7 +275,7 @@ final class HandoffSender {
   private int proposeBatches() {
     int keyCount = proposeNextBatch();
     while (!placement.isDraining()
-        && placement.isShedding()
+        && needsRelief()
         && !isAwaitingGrants()
         && findNextSuccessor() != null) {
       keyCount += proposeNextBatch();
@@ -310,6 +317,7 @@ final class HandoffSender {
       builder.setDeadlineMillis(
           NANOSECONDS.toMillis((long) (getRemainingDrainNanos() * proposedShare)));
     }
+    builder.setIsOverloaded(!placement.isDraining() && saturation.isSaturated());
     for (Move move : batch) {
       KeyState state = move.held.getListing().getState();
       builder

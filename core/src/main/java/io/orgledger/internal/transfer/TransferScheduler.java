@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * this order, and only while a permit is free:
  *
  * <ol>
- *   <li>Those that a request waits for, at once.
+ *   <li>The proposals of an overloaded replica, and those that a request waits for, at once.
  *   <li>Those with a deadline, as the CPU allows, and at the deadline whatever the load.
+ *   <li>Those that relieve an overloaded holder, with nearly all of the CPU.
  *   <li>The rest, as the CPU allows.
  * </ol>
  *
@@ -68,6 +69,7 @@ final class TransferScheduler {
   private int usedPermitCount;
   private int reservedPermitCount;
   private int requestPermitLimit = PERMIT_COUNT;
+  private int reliefTaskCount;
   private boolean isRecovering;
   private boolean isForcedByDeadline;
   private boolean dispatchScheduled;
@@ -88,6 +90,17 @@ final class TransferScheduler {
     scheduleDispatch();
   }
 
+  /** Starts {@code task} ahead of the takeovers that requests wait for, whatever the load. */
+  void submitFirst(Task task) {
+    TimedTask oldest = requestTasks.peek();
+    submitForRequest(
+        oldest == null ? scheduler.getNanos() : oldest.nanos() - 1,
+        () -> {
+          isForcedByDeadline = true;
+          return task.start();
+        });
+  }
+
   void submitWithDeadline(long delayNanos, Task task) {
     deadlineTasks.add(new TimedTask(scheduler.getNanos() + delayNanos, nextSequence++, task));
     scheduleDispatch();
@@ -95,6 +108,16 @@ final class TransferScheduler {
 
   void submitInBackground(Task task) {
     submitWithDeadline(Long.MAX_VALUE / 2, task);
+  }
+
+  void submitForRelief(Task task) {
+    reliefTaskCount++;
+    submitWithDeadline(
+        Long.MAX_VALUE / 4,
+        () -> {
+          reliefTaskCount--;
+          return task.start();
+        });
   }
 
   /** While a log is sealed, its keys have no holder, so all permits are used whatever the load. */
@@ -110,6 +133,7 @@ final class TransferScheduler {
   void discardTasks() {
     requestTasks.clear();
     deadlineTasks.clear();
+    reliefTaskCount = 0;
   }
 
   void beginSlowStart() {
@@ -243,6 +267,7 @@ final class TransferScheduler {
     if (earliest == null || getUsedPermitCount() >= PERMIT_COUNT) {
       return false;
     }
+    pacer.setRelieving(reliefTaskCount > 0);
     boolean hasPermit = pacer.hasPermit();
     if (!hasPermit && scheduler.getNanos() - earliest.nanos() < 0) {
       return false;

@@ -1,11 +1,13 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Pauses;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.server.http.Access;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
+import io.orgledger.server.http.Problem;
 import io.orgledger.server.metrics.MetricsPage;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
@@ -38,12 +40,16 @@ public final class Endpoints {
       fleet.addRoutes(router, Pauses.IS_PAUSED);
       ApplicationWorkEndpoints.addRoutes(router, owner, fleet);
     } else {
-      UsageEndpoints.addRoutes(router, replica, owner, events, isOverloaded);
+      UsageEndpoints.addRoutes(router, replica, owner, events);
       new InvoiceEndpoints(owner).addRoutes(router);
       new JobEndpoints(owner).addRoutes(router);
       new EntryEndpoints(owner).addRoutes(router);
       new TransferEndpoints(replica, owner).addRoutes(router);
       new HistoryEndpoints(replica).addRoutes(router);
+      // Before parsing, since a refusal by the key's owner costs half as much as a write. Reads
+      // that were exempt would take the capacity of the refused events.
+      router.addCheck("POST /v1/events", () -> checkLoad(isOverloaded));
+      router.addCheck("GET /v1/orgs/{org}/", () -> checkLoad(isOverloaded));
       new OrganizationEndpoints(replica, owner).addRoutes(router);
       // Replicas of 0.2.0 have only the ledger's query.
       fleet.addRoutes(router, Organizations.IS_PAUSED);
@@ -59,5 +65,12 @@ public final class Endpoints {
         Access.METRICS,
         new MetricsPage(replica, router, memory, events.getResultCounts())::sendMetrics);
     return router;
+  }
+
+  private static void checkLoad(BooleanSupplier isOverloaded) {
+    if (isOverloaded.getAsBoolean()) {
+      throw new Problem(
+          429, ErrorCodes.UNAVAILABLE, "the replica is overloaded; nothing was applied");
+    }
   }
 }

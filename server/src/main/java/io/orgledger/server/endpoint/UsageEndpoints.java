@@ -1,38 +1,24 @@
 package io.orgledger.server.endpoint;
 
 import io.orgledger.api.Empty;
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.server.http.Access;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.Problem;
 import io.orgledger.server.json.UsageJson;
-import java.util.function.BooleanSupplier;
 
 /** Saving and reading usage. */
 final class UsageEndpoints {
   private UsageEndpoints() {}
 
   static void addRoutes(
-      HttpRouter router,
-      Replica replica,
-      OwnerCalls owner,
-      EventMetrics metrics,
-      BooleanSupplier isOverloaded) {
+      HttpRouter router, Replica replica, OwnerCalls owner, EventMetrics metrics) {
     router
         .addRoute(
             "POST",
             "/v1/events",
             Access.INGEST,
-            exchange -> {
-              // Before parsing, since a refusal by the key's owner costs half as much as a write.
-              if (isOverloaded.getAsBoolean()) {
-                throw new Problem(
-                    429, ErrorCodes.UNAVAILABLE, "the replica is overloaded; nothing was applied");
-              }
-              EventBatch.submitEvents(exchange, replica, metrics);
-            })
+            exchange -> EventBatch.submitEvents(exchange, replica, metrics))
         .allowBody()
         .markOrgsInBody()
         .markAsBatch();

@@ -57,6 +57,26 @@ public final class HttpRouter {
     return route;
   }
 
+  /**
+   * Makes the routes so far run {@code check}, which may throw a {@link Problem}, before their
+   * handlers, if their method and template start with {@code namePrefix}.
+   */
+  public void addCheck(String namePrefix, Runnable check) {
+    Consumer<Exchange> checker = exchange -> check.run();
+    for (Map<String, Resource> resources : List.of(literalResources, templatedResources)) {
+      for (Resource resource : resources.values()) {
+        resource
+            .bindingsByMethod()
+            .replaceAll(
+                (method, binding) ->
+                    binding.name().startsWith(namePrefix)
+                        ? new Binding(
+                            binding.name(), binding.route(), checker.andThen(binding.handler()))
+                        : binding);
+      }
+    }
+  }
+
   /** Returns each route by its method and template, such as {@code GET /healthz}. */
   public Map<String, Route> getRoutes() {
     List<Resource> resources = new ArrayList<>(literalResources.values());

@@ -21,6 +21,11 @@ public final class SimulatedClient {
   private final ClientEngine engine;
 
   public SimulatedClient(SimulatedWorld world, SimulatedProcess process, String seedAddress) {
+    this(world, process, seedAddress, MAX_PENDING_BYTES);
+  }
+
+  SimulatedClient(
+      SimulatedWorld world, SimulatedProcess process, String seedAddress, long maxPendingBytes) {
     this.world = world;
     this.process = process;
     engine =
@@ -28,7 +33,7 @@ public final class SimulatedClient {
             process,
             (target, listener) -> world.getClientPorts().connect(process, target, listener),
             List.of(seedAddress),
-            MAX_PENDING_BYTES,
+            maxPendingBytes,
             new ResultCallbacks());
   }
 
