@@ -24,11 +24,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Callers that retry overload replica b, which gets a tenth of a reference core. */
+@Tag("slow")
 class RetriedOverloadScenarioTest {
   private static final List<String> SLOW_KEYS =
       Scenario.findKeys("b", "a", "c").limit(200).toList();
