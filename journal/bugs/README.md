@@ -151,10 +151,13 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Prices without `usage_before_millis` were ignored](fixed/ledger/prices-without-period-end.md)
 - [A job id that looked qualified collided with another job](fixed/ledger/qualified-job-id.md)
 - [A resent `collect` started a second collection after a restore](fixed/ledger/resent-collect-after-restore.md)
+- [A restore sent one run's webhook under a second id, or with another body](fixed/ledger/restore-changes-webhook-of-edited-job.md)
 - [A restore charged a rescheduled job twice](fixed/ledger/restore-charges-moved-run-twice.md)
 - [A restore forgot a payment by `pay`](fixed/ledger/restore-forgets-payment.md)
 - [A restore moved a removed invoice's usage into a later period](fixed/ledger/restore-moves-usage-of-removed-invoice.md)
 - [A restore did not pause an organization whose job has over 512 bytes](fixed/ledger/restore-of-large-job-does-not-pause.md)
+- [A restore reopened a void invoice whose replacement was paid](fixed/ledger/restore-reopens-replaced-invoice.md)
+- [A restore revived a cancelled job whose replacement was paid](fixed/ledger/restore-revives-replaced-job.md)
 - [A bulk retry resent collections that the provider had forgotten](fixed/ledger/retry-resends-expired-collection.md)
 - [A holder of 0ae465f skipped two runs for one invoice](fixed/ledger/reverted-edit-skips-period.md)
 - [`createRunInvoice` wrote into the application's entries](fixed/ledger/run-invoice-outside-namespace.md)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Restores an export, repeats the later writes as docs/recovery.md describes for transfers, and compares the outcome.
 
-Usage: ORGLEDGER_LAUNCHER=... restore_repeats_transfers.py. Exits with 1 if a balance or a transfer's status differs from the source's.
+Usage: ORGLEDGER_LAUNCHER=... restore_repeats_transfers.py. Exits with 1 if a balance or a transfer's status differs from the source's,
+and with 2 if a step fails.
 The export has a pending transfer whose receiver passes the amount on and is erased, one whose sender is erased, and one whose receiver
 gets its entry only during the export. After it, a new organization pays another, and an organization pays its balance out and is erased.
 """
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import traceback
 import urllib.error
 import urllib.request
 
@@ -48,7 +50,7 @@ class Fleet:
     def __init__(self, store_flags, start_process):
         self.url = f"http://127.0.0.1:{allocate_port()}"
         self.transfer_paths = {}
-        self.process = start_process("replica", *store_flags, "--transfers", "--admin-token", ADMIN_TOKEN,
+        self.process = start_process("replica", *store_flags, "--name", "a", "--transfers", "--admin-token", ADMIN_TOKEN,
                                      "--warm-up=false", "--http", self.url.removeprefix("http://"), "--listen", f"127.0.0.1:{allocate_port()}")
         wait_until(lambda: self.send_request("GET", "/readyz"), "a ready replica")
 
@@ -148,6 +150,9 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         try:
             return 0 if compare_outcomes(directory, start_process) else 1
+        except (OSError, RuntimeError):
+            traceback.print_exc()
+            return 2
         finally:
             for process in processes:
                 process.kill()

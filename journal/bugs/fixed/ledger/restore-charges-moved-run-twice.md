@@ -6,6 +6,6 @@ Found by an independent tester, a model.
 
 **Cause.** The kept invoice claimed the run of its period, which the restored job lacks. Any edit of the dates had that effect, and so had the repetition of an edit after the old run had become due.
 
-**Fix.** `RestoredRuns` records such invoices, and the runs that they may have replaced fail with `confirmation_required` ([decision](../../../decisions/ledger/restore-to-a-time.md#undone-job-edits)). An invoice run reads one more entry.
+**Fix.** `JobRestores` records such invoices, and the runs that they may have replaced fail with `confirmation_required` ([decision](../../../decisions/ledger/restore-to-a-time.md#undone-job-edits)). An invoice or webhook run reads one more entry.
 
 **Tests.** `RestorationTest.runThatAnUndoneEditHasMovedNeedsConfirmation`, and `RestoreTwinTest`.

@@ -6,6 +6,6 @@ Found by an independent tester, a model.
 
 **Cause.** `CollectedInvoices` compared only the fields of a collection.
 
-**Fix.** An invoice that has become `paid` is kept. So a restore no longer undoes a wrong `pay`. The same kind of fault reopened a void invoice whose replacement was paid; such a [void is kept](../../../decisions/ledger/restore-to-a-time.md#collections) too.
+**Fix.** An invoice that has become `paid` is kept. So a restore no longer undoes a wrong `pay`.
 
-**Tests.** `RestorationTest.invoiceThatWasPaidWithoutCollectionIsKept` and `voidIsUndoneUnlessAKeptInvoiceMayReplaceIt`, and `RestoreTwinTest`.
+**Tests.** `RestorationTest.invoiceThatWasPaidWithoutCollectionIsKept`, and `RestoreTwinTest`.
