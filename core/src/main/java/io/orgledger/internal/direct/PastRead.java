@@ -104,7 +104,7 @@ final class PastRead<T> {
           "key \"%s\" was erased after that point, at version %d"
               .formatted(Text.escapeForLog(key), record.getVersion()));
     }
-    past.addRecord(record);
+    past.addRecord(record, StoredChange.getWriteTime(record));
     operation.resizeReservation(past.getHeapBytes());
     return past.getHeapBytes() <= maxBytes;
   }

@@ -12,6 +12,7 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Limits;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.RejectedException;
+import io.orgledger.api.Transaction;
 import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.proto.MessageReceipts;
 import io.orgledger.internal.proto.StoredOutboxEntry;
@@ -58,7 +59,7 @@ final class MessageTable {
   }
 
   /** Returns the sequence number of a new message, of which no receiver has a receipt. */
-  static long takeSequence(StateTransaction transaction) {
+  static <T extends StateReader & Transaction> long takeSequence(T transaction) {
     recordWrite(transaction);
     transaction.runInNamespace(
         MESSAGES, () -> transaction.skipLostValues(SEQUENCE, SEQUENCE_OFFSET));

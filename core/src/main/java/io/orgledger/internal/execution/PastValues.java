@@ -43,12 +43,12 @@ public final class PastValues {
   }
 
   /** Adds the write after the last one. The first write follows the past version. */
-  public void addRecord(ChangeRecord record) {
+  public void addRecord(ChangeRecord record, long writeTime) {
     if (version < 0) {
       version = record.getVersion() - 1;
     }
     lastVersion = record.getVersion();
-    lastTime = StoredChange.getWriteTime(record);
+    lastTime = writeTime;
     for (var entry : record.getEntriesList()) {
       String name = entry.getName();
       if (!values.containsKey(name) && (ranges == null || coversRange(name, name + '\0'))) {

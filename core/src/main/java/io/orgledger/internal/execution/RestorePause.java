@@ -3,6 +3,7 @@ package io.orgledger.internal.execution;
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
+import io.orgledger.api.Transaction;
 import io.orgledger.internal.execution.OutboxQueues.Front;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class RestorePause {
 
   private RestorePause() {}
 
-  static void resumeMessages(StateTransaction transaction) {
+  static <T extends StateReader & Transaction> void resumeMessages(T transaction) {
     if (transaction.getFeatureLevel() < MIN_FEATURE_LEVEL) {
       throw new RejectedException(
           ErrorCodes.INVALID, "resuming only messages needs feature level " + MIN_FEATURE_LEVEL);
@@ -38,14 +39,15 @@ final class RestorePause {
 
   /** Returns whether a pause of any kind stops the entries of {@code outbox}. */
   static boolean stopsOutbox(StateReader view, String outbox) {
-    return view.isPaused() && !(deliversMessages(view) && MessageTable.OUTBOX_NAME.equals(outbox));
+    return view.isPaused()
+        && !(deliversMessages(view) && StoredNames.MESSAGES.name().equals(outbox));
   }
 
   /** Returns the fronts of the queues that a paused key delivers. */
   static List<Front> listDeliveredFronts(StateReader view) {
     return deliversMessages(view)
         ? OutboxQueues.listFronts(view.overlay).stream()
-            .filter(front -> MessageTable.OUTBOX_NAME.equals(front.outbox()))
+            .filter(front -> StoredNames.MESSAGES.name().equals(front.outbox()))
             .toList()
         : List.of();
   }
