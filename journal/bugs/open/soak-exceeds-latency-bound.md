@@ -10,4 +10,7 @@ Four causes are [fixed](../../decisions/http/soak-latency.md). At 8f1a0ff6, thre
 | An 8 MB value is checked as JSON on the protocol thread | 4 to 8 for each value | 475 |
 | The kill | 5 to 10 | 380 |
 
+A transaction now checks its values after its reads, so the runs that a page miss discards no longer do. With 8 MB of numbers, such a run took 27 ms of CPU and takes 1.4 ms
+(medians of 21; `TransactionValueCheckTest`). The last run still takes 26 ms, since the holder cannot trust a Java client's value, and the core decodes inputs on the protocol thread. The soak was not timed with this change alone.
+
 The bound, the workload and the seed are unchanged.
