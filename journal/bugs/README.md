@@ -174,6 +174,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: library
 
+- [The Java client reported `unknown` for a write that was not applied](fixed/library/client-retries-at-deadline.md)
 - [After an incomplete promotion, new transfers were debited and never credited](fixed/library/lost-sender-repeats-sequences.md)
 - [`orgledger jobs` filled the heap of an embedding application](fixed/library/pending-work-listing-exhausts-heap.md)
 - [A refused answer was dropped, and its webhook was sent again](fixed/library/refused-answer-dropped.md)
@@ -409,6 +410,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: testing
 
+- [Tests that failed when the host stalled](fixed/testing/tests-measure-the-host.md)
+- [CI checked none of the newer models](fixed/testing/models-not-checked.md)
 - [`bench` passed although every write failed](fixed/testing/bench-passes-with-failed-writes.md)
 - [The documents contradicted each other](fixed/testing/documents-contradict.md)
 - [One damaged byte made the emulator lose later puts](fixed/testing/emulator-spreads-damage.md)
