@@ -22,7 +22,6 @@ import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.testkit.simulation.model.SimulatedHistory;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,12 +55,11 @@ class RestoreScenarioTest {
 
   private final Scenario scenario =
       new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
-  private SimulatedReplica holder;
-  private SimulatedReplica successor;
+  private final SimulatedReplica holder;
+  private final SimulatedReplica successor;
   private long submissionCount;
 
-  @BeforeEach
-  void depositCredit() {
+  RestoreScenarioTest() {
     scenario.cluster.setOtherApplication(
         Application.newBuilder().addCommand(ADD).addCommand(RESTORE).addQuery(GET).build());
     holder = scenario.startReplica("a");
