@@ -3,21 +3,14 @@ package io.orgledger.internal.history;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.ChangeRecord;
-import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.store.StoreClient;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reads every record of the archive, and finds its damaged, missing and unreferenced objects. */
 public final class ArchiveChecker {
   private static final int PAGE_BYTES = 4 << 20;
-  private static final Pattern FILE_NAME = Pattern.compile("([0-9]{1,18})/[0-9a-f]{16}");
 
   private final Scheduler scheduler;
   private final StoreClient store;
@@ -118,41 +111,13 @@ public final class ArchiveChecker {
         .reload(
             task,
             stored -> {
-              List<ChangeRun> runs = new ArrayList<>(stored.manifest().getRunsList());
-              runs.add(stored.manifest().getMerge().getOutput());
-              Set<String> unreferenced = new TreeSet<>(names);
-              task.<ChangeRun, Boolean>mapAll(
-                  runs,
-                  (run, onRead) ->
-                      stored.readFiles(
-                          task,
-                          run,
-                          files -> {
-                            unreferenced.remove(stored.getObjectName(run.getCatalogName()));
-                            files.forEach(
-                                file -> unreferenced.remove(stored.getObjectName(file.getName())));
-                            onRead.accept(true);
-                          }),
-                  unused -> classifyUnreferenced(stored, unreferenced, onDone));
+              String rollback = stored.findRollback(names);
+              if (rollback == null) {
+                stored.findGarbage(task, names, garbage -> listener.onGarbage(garbage, onDone));
+              } else {
+                listener.onDamage(HistoryNames.getManifestName(partition), rollback);
+                onDone.run();
+              }
             });
-  }
-
-  private void classifyUnreferenced(StoredManifest stored, Set<String> names, Runnable onDone) {
-    long sequence = stored.manifest().getSequence();
-    List<String> garbage = new ArrayList<>();
-    for (String name : names) {
-      Matcher matcher = FILE_NAME.matcher(name.substring(stored.getObjectName("").length()));
-      long generation = matcher.matches() ? Long.parseLong(matcher.group(1)) : sequence + 1;
-      if (generation > sequence + 1) {
-        listener.onDamage(
-            HistoryNames.getManifestName(stored.partition()),
-            "deleted or rolled back to version " + sequence + ", since " + name + " exists");
-        onDone.run();
-        return;
-      } else if (generation <= sequence) {
-        garbage.add(name);
-      }
-    }
-    listener.onGarbage(garbage, onDone);
   }
 }

@@ -1,6 +1,7 @@
 package io.orgledger.internal.history;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
@@ -43,6 +44,7 @@ public final class ArchiveMaintainer {
   private final Metrics metrics;
   private final Map<Integer, PartitionMaintainer> partitions = new TreeMap<>();
   private List<StoredManifest> manifests = StoredManifest.listAbsent();
+  private long nextManifestReadNanos;
   private long idlePollCount;
   private long closedTime;
 
@@ -69,6 +71,7 @@ public final class ArchiveMaintainer {
     this.expiryMillis = expiryMillis;
     this.memory = new ArchiveMemory(memory, scheduler);
     this.metrics = metrics;
+    nextManifestReadNanos = scheduler.getNanos();
   }
 
   public void start() {
@@ -113,7 +116,11 @@ public final class ArchiveMaintainer {
             schedulePoll();
           });
     } else {
-      IntervalListing.listIntervals(store, this::runDuePasses);
+      createTask()
+          .<PartitionMaintainer, Boolean>mapAll(
+              List.copyOf(partitions.values()),
+              (partition, onDone) -> partition.refreshManifest(() -> onDone.accept(true)),
+              unused -> IntervalListing.listIntervals(store, this::runDuePasses));
     }
   }
 
@@ -146,7 +153,7 @@ public final class ArchiveMaintainer {
     List<PartitionMaintainer> due =
         partitions.values().stream().filter(partition -> partition.isPassDue(intervals)).toList();
     if (due.isEmpty()) {
-      schedulePoll();
+      collectWithoutPass(intervals);
       return;
     }
     IntervalListing.load(
@@ -159,6 +166,19 @@ public final class ArchiveMaintainer {
                     MAX_PASS_CONCURRENCY,
                     (partition, onDone) -> runPass(partition, listing, onDone),
                     changeFlags -> finishPasses(intervals, listing, changeFlags.contains(true))));
+  }
+
+  /** A delayed put can store an ingested object again, and erasures wait for its deletion. */
+  private void collectWithoutPass(List<Interval> intervals) {
+    Runnable collect =
+        () -> deleteGarbage(intervals, /* retiredLogIds= */ Set.of(), this::schedulePoll);
+    if (!partitions.containsKey(0)) {
+      schedulePoll();
+    } else if (scheduler.getNanos() - nextManifestReadNanos >= 0) {
+      reloadManifests(collect);
+    } else {
+      collect.run();
+    }
   }
 
   private ArchiveTask createTask() {
@@ -185,20 +205,41 @@ public final class ArchiveMaintainer {
       next.run();
       return;
     }
+    // Only the objects of the earlier listing precede the listing of the members.
+    Set<Long> retiredLogIds =
+        earlier.stream()
+            .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
+            .map(Interval::getLogId)
+            .filter(endedLogId -> !listing.memberLogIds().contains(endedLogId))
+            .collect(toSet());
+    reloadManifests(
+        () -> {
+          closedTime = listing.computeClosedTime(getIngestedTime(), Set.of());
+          deleteGarbage(listing.intervals(), retiredLogIds, next);
+        });
+  }
+
+  private void reloadManifests(Runnable onLoaded) {
+    nextManifestReadNanos = scheduler.getNanos() + settings.getManifestRefreshNanos();
     StoredManifest.reloadAll(
         createTask(),
         manifests,
         current -> {
           manifests = current;
-          long ingestedTime =
-              current.stream()
-                  .mapToLong(stored -> stored.manifest().getEndTime())
-                  .min()
-                  .orElseThrow();
-          closedTime = listing.computeClosedTime(ingestedTime, Set.of());
-          store.deleteAllUnlessDenied(
-              listGarbage(earlier, listing.memberLogIds(), ingestedTime), next, this::schedulePoll);
+          onLoaded.run();
         });
+  }
+
+  private long getIngestedTime() {
+    return manifests.stream()
+        .mapToLong(stored -> stored.manifest().getEndTime())
+        .min()
+        .orElseThrow();
+  }
+
+  private void deleteGarbage(List<Interval> intervals, Set<Long> retiredLogIds, Runnable next) {
+    store.deleteAllUnlessDenied(
+        listGarbage(intervals, retiredLogIds, getIngestedTime()), next, this::schedulePoll);
   }
 
   /**
@@ -206,7 +247,7 @@ public final class ArchiveMaintainer {
    * So does an object with an erasure while older records remain, since it speeds up their ingest.
    */
   private static List<String> listGarbage(
-      List<Interval> intervals, Set<Long> memberLogIds, long ingestedTime) {
+      List<Interval> intervals, Set<Long> retiredLogIds, long ingestedTime) {
     long remainingAfterTime =
         intervals.stream()
             .filter(
@@ -220,7 +261,7 @@ public final class ArchiveMaintainer {
         .filter(
             interval ->
                 interval.getKind() == Interval.Kind.KIND_END
-                    ? !memberLogIds.contains(interval.getLogId())
+                    ? retiredLogIds.contains(interval.getLogId())
                     : !interval.getHasErasure() || interval.getEndTime() <= remainingAfterTime)
         .map(HistoryNames::getIntervalName)
         .toList();

@@ -62,6 +62,11 @@ public record HistorySettings(
         ingestDelayNanos);
   }
 
+  /** Returns for how long a maintainer relies on a manifest that it has read. */
+  long getManifestRefreshNanos() {
+    return ingestDelayNanos / 2;
+  }
+
   /** Returns whether writes get causal times, and logs put interval objects, at {@code level}. */
   public boolean isActiveAt(FeatureLevel level) {
     return isEnabled && level.isAtLeast(FeatureLevel.LEVEL_3);

@@ -55,6 +55,7 @@ final class PartitionMaintainer {
   /** The sequence number of the last manifest that this replica has swept. */
   private long sweptSequence;
 
+  private long nextReadNanos;
   private long delayStartNanos;
   private boolean wasIdle;
   private long logId;
@@ -91,6 +92,7 @@ final class PartitionMaintainer {
     this.metrics = metrics;
     compactor = new PartitionCompactor(settings);
     stored = StoredManifest.ofAbsent(partition);
+    nextReadNanos = scheduler.getNanos();
     startDelay();
   }
 
@@ -113,6 +115,25 @@ final class PartitionMaintainer {
   private void startDelay() {
     delayStartNanos =
         scheduler.getNanos() - scheduler.getRandom().nextLong(settings.ingestDelayNanos() / 2);
+  }
+
+  /**
+   * Reads the manifest unless it was read recently. Another maintainer may have left an erasure
+   * pending in it, which no interval object shows any more.
+   */
+  void refreshManifest(Runnable onDone) {
+    if (scheduler.getNanos() - nextReadNanos < 0) {
+      onDone.run();
+      return;
+    }
+    nextReadNanos = scheduler.getNanos() + settings.getManifestRefreshNanos();
+    // The next pass reports a damaged manifest.
+    stored.reload(
+        new ArchiveTask(scheduler, store, failure -> onDone.run()),
+        current -> {
+          stored = current;
+          onDone.run();
+        });
   }
 
   /** Returns whether {@code intervals} or the last manifest call for a pass. */
@@ -211,6 +232,7 @@ final class PartitionMaintainer {
           task,
           current -> {
             stored = current;
+            nextReadNanos = scheduler.getNanos() + settings.getManifestRefreshNanos();
             failures.remove(Step.READ);
             long overdueTime =
                 listing.maxTime() - NANOSECONDS.toMicros(settings.ingestDelayNanos() / 2 * 3);

@@ -14,10 +14,13 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param etag null if the partition has no manifest, and so is empty
  */
 record StoredManifest(int partition, HistoryManifest manifest, @Nullable String etag) {
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9]{1,18})/[0-9a-f]{16}");
+
   static StoredManifest ofAbsent(int partition) {
     return new StoredManifest(partition, HistoryManifest.getDefaultInstance(), null);
   }
@@ -94,6 +99,53 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
                 ObjectFormat.CHANGE_CATALOG
                     .decode(name, body, ChangeCatalog.parser())
                     .getFilesList()));
+  }
+
+  /** Describes a file of {@code listedNames} that shows a later version than this, if any. */
+  @Nullable String findRollback(List<String> listedNames) {
+    long sequence = manifest.getSequence();
+    return listedNames.stream()
+        .filter(name -> parseGeneration(name) > sequence + 1)
+        .findFirst()
+        .map(
+            name -> "deleted or rolled back to version " + sequence + ", since " + name + " exists")
+        .orElse(null);
+  }
+
+  /**
+   * Passes on the files that neither this version nor a later one can reference.
+   *
+   * @param listedNames the partition's objects, listed before this version was read
+   */
+  void findGarbage(
+      ArchiveTask task, List<String> listedNames, ArchiveTask.Callback<List<String>> callback) {
+    String rollback = findRollback(listedNames);
+    if (rollback != null) {
+      task.fail(/* isStale= */ false, HistoryNames.getManifestName(partition) + ": " + rollback);
+      return;
+    }
+    Set<String> garbage = new LinkedHashSet<>(listedNames);
+    garbage.removeIf(name -> parseGeneration(name) > manifest.getSequence());
+    List<ChangeRun> runs = new ArrayList<>(manifest.getRunsList());
+    runs.add(manifest.getMerge().getOutput());
+    task.<ChangeRun, Boolean>mapAll(
+        runs,
+        (run, onRead) ->
+            readFiles(
+                task,
+                run,
+                files -> {
+                  garbage.remove(getObjectName(run.getCatalogName()));
+                  files.forEach(file -> garbage.remove(getObjectName(file.getName())));
+                  onRead.accept(true);
+                }),
+        unused -> callback.accept(List.copyOf(garbage)));
+  }
+
+  /** An object that is no file or catalog counts as an upload of the next version. */
+  private long parseGeneration(String name) {
+    Matcher matcher = FILE_NAME.matcher(name.substring(getObjectName("").length()));
+    return matcher.matches() ? Long.parseLong(matcher.group(1)) : manifest.getSequence() + 1;
   }
 
   /**

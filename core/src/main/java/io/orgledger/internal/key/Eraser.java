@@ -3,8 +3,10 @@ package io.orgledger.internal.key;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.history.ArchiveSweeper;
 import io.orgledger.internal.history.ErasureWatcher;
 import io.orgledger.internal.proto.Acquired;
+import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.PurgeRequest;
 import io.orgledger.internal.state.KeyState;
 import java.util.ArrayList;
@@ -31,6 +33,7 @@ final class Eraser {
   private final FleetPurger purger;
   private final ErasureWatcher archive;
   private final PageSweeper pageSweeper;
+  private final ArchiveSweeper archiveSweeper;
   private final SweepSchedule sweeps;
   private final Metrics.Counter completionCount;
   private final Map<HeldKey, Entry> entries = new LinkedHashMap<>();
@@ -56,11 +59,13 @@ final class Eraser {
       FleetPurger purger,
       ErasureWatcher archive,
       PageSweeper pageSweeper,
+      ArchiveSweeper archiveSweeper,
       Metrics metrics) {
     this.checkpointer = checkpointer;
     this.purger = purger;
     this.archive = archive;
     this.pageSweeper = pageSweeper;
+    this.archiveSweeper = archiveSweeper;
     sweeps = new SweepSchedule(scheduler);
     completionCount = metrics.getCounter("erasures_completed_total");
     metrics.setGauge("erasures_pending", entries::size);
@@ -68,8 +73,16 @@ final class Eraser {
 
   /** Continues the work of the key's previous holder. */
   void addKey(HeldKey held, KeyState state) {
-    sweeps.resumeSweeps(held, state.getCompletedErasure());
+    sweeps.resumeSweeps(held, getSweptErasure(state));
     updateKey(held);
+  }
+
+  /** Returns the completed erasure, with its causal time unless a later one will replace it. */
+  private static ErasureMark getSweptErasure(KeyState state) {
+    ErasureMark completed = state.getCompletedErasure();
+    return completed.getVersion() == 0 || state.isErasurePending()
+        ? completed
+        : completed.toBuilder().setChangeTime(state.getErasure().getChangeTime()).build();
   }
 
   /** Starts work on the key's erasure, if one is pending. */
@@ -124,7 +137,7 @@ final class Eraser {
     if (version > entry.completedVersion) {
       entry.completedVersion = version;
       completionCount.increment();
-      sweeps.addCompletion(held, version);
+      sweeps.addCompletion(held, getSweptErasure(entry.state));
       LOGGER.info(
           "key \"{}\": erasure complete before version {}",
           Text.escapeForLog(held.getKey()),
@@ -163,18 +176,23 @@ final class Eraser {
   }
 
   private KeyState.PurgeLogs createSweepPurge(HeldKey held, SweepSchedule.StartedSweep sweep) {
+    Runnable sweepArchive =
+        () ->
+            archiveSweeper.sweepArchive(
+                held.getKey(), sweep.erasure(), () -> finishSweep(held, sweep));
     return new KeyState.PurgeLogs(
-        sweep.version(), () -> pageSweeper.sweepPages(held, () -> finishSweep(held, sweep)));
+        sweep.erasure().getVersion(), () -> pageSweeper.sweepPages(held, sweepArchive));
   }
 
   /** An unloaded state records nothing, so the key's next holder repeats the last sweep. */
   private void finishSweep(HeldKey held, SweepSchedule.StartedSweep sweep) {
     KeyState state = held.getListing().getState();
+    long version = sweep.erasure().getVersion();
     if (sweep.isLast()
-        && sweeps.tryFinishSweeps(held, sweep.version())
+        && sweeps.tryFinishSweeps(held, version)
         && state != null
         && !held.isReleaseRequested()) {
-      state.recordLastSweep(sweep.version());
+      state.recordLastSweep(version);
       held.setStatePinned(false);
       checkpointer.forceCheckpoint(held);
     }

@@ -12,6 +12,7 @@ import io.orgledger.internal.head.HeadMetadata;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.NextRound;
 import io.orgledger.internal.head.StoredHead;
+import io.orgledger.internal.history.ArchiveSweeper;
 import io.orgledger.internal.history.ErasureWatcher;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogKeyEntry;
@@ -164,7 +165,10 @@ public final class KeyTable {
             new ScopedScheduler(scheduler, lifetime),
             backgroundStore,
             log.getChanges().getSettings());
-    eraser = new Eraser(scheduler, checkpointer, purger, archive, pageSweeper, metrics);
+    var archiveSweeper =
+        new ArchiveSweeper(new ScopedScheduler(scheduler, lifetime), backgroundStore);
+    eraser =
+        new Eraser(scheduler, checkpointer, purger, archive, pageSweeper, archiveSweeper, metrics);
     var logScheduler = new ScopedScheduler(scheduler, lifetime);
     var expiredResults = new ExpiredResultRemover(logScheduler, loader, checkpointer);
     format1Erasures =

@@ -24,18 +24,18 @@ final class SweepSchedule {
   private final Scheduler scheduler;
   private final Map<HeldKey, Sweep> sweeps = new LinkedHashMap<>();
 
-  private record Sweep(long version, long completionNanos, long dueNanos) {}
+  private record Sweep(ErasureMark erasure, long completionNanos, long dueNanos) {}
 
-  /** A sweep of the erasure at {@code version}. */
-  record StartedSweep(long version, boolean isLast) {}
+  /** A sweep of {@code erasure}. */
+  record StartedSweep(ErasureMark erasure, boolean isLast) {}
 
   SweepSchedule(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  /** Schedules the sweeps of the erasure at {@code version}, which has just completed. */
-  void addCompletion(HeldKey held, long version) {
-    scheduleNextSweep(held, version, scheduler.getNanos(), /* overdueDelayNanos= */ 0);
+  /** Schedules the sweeps of {@code erasure}, which has just completed. */
+  void addCompletion(HeldKey held, ErasureMark erasure) {
+    scheduleNextSweep(held, erasure, scheduler.getNanos(), /* overdueDelayNanos= */ 0);
   }
 
   /** Continues the sweeps of an erasure that an earlier holder has {@code completed}, if any. */
@@ -44,10 +44,7 @@ final class SweepSchedule {
       long ageNanos =
           MILLISECONDS.toNanos(Math.max(0, scheduler.getWallMillis() - completed.getTimeMillis()));
       scheduleNextSweep(
-          held,
-          completed.getVersion(),
-          scheduler.getNanos() - ageNanos,
-          /* overdueDelayNanos= */ 0);
+          held, completed, scheduler.getNanos() - ageNanos, /* overdueDelayNanos= */ 0);
     }
   }
 
@@ -62,7 +59,7 @@ final class SweepSchedule {
   /** Returns false if the key is no longer held, or a later erasure has completed. */
   boolean tryFinishSweeps(HeldKey held, long version) {
     Sweep sweep = sweeps.get(held);
-    return sweep != null && sweep.version() == version && sweeps.remove(held, sweep);
+    return sweep != null && sweep.erasure().getVersion() == version && sweeps.remove(held, sweep);
   }
 
   /** Starts up to {@code maxCount} due sweeps. */
@@ -73,25 +70,25 @@ final class SweepSchedule {
         (held, sweep) -> {
           if (nowNanos - sweep.dueNanos() >= 0 && started.size() < maxCount && filter.test(held)) {
             boolean isLast = nowNanos - sweep.completionNanos() >= ErasureSweeps.LAST_DELAY_NANOS;
-            started.put(held, new StartedSweep(sweep.version(), isLast));
+            started.put(held, new StartedSweep(sweep.erasure(), isLast));
           }
         });
     for (HeldKey held : started.keySet()) {
       Sweep sweep = requireNonNull(sweeps.get(held));
-      scheduleNextSweep(held, sweep.version(), sweep.completionNanos(), RETRY_NANOS);
+      scheduleNextSweep(held, sweep.erasure(), sweep.completionNanos(), RETRY_NANOS);
     }
     return started;
   }
 
   /** {@code overdueDelayNanos} applies once the time of the last sweep has passed. */
   private void scheduleNextSweep(
-      HeldKey held, long version, long completionNanos, long overdueDelayNanos) {
+      HeldKey held, ErasureMark erasure, long completionNanos, long overdueDelayNanos) {
     long ageNanos = scheduler.getNanos() - completionNanos;
     long delayNanos =
         LongStream.of(ErasureSweeps.FIRST_DELAY_NANOS, ErasureSweeps.LAST_DELAY_NANOS)
             .filter(nanos -> nanos > ageNanos)
             .findFirst()
             .orElse(ageNanos + overdueDelayNanos);
-    sweeps.put(held, new Sweep(version, completionNanos, completionNanos + delayNanos));
+    sweeps.put(held, new Sweep(erasure, completionNanos, completionNanos + delayNanos));
   }
 }

@@ -5,6 +5,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -51,6 +52,7 @@ import io.orgledger.testkit.simulation.model.SimulatedApplication;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,6 +60,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveScenarioTest {
   private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(2);
@@ -273,6 +277,87 @@ class ArchiveScenarioTest {
     assertThat(readRecords(KeyRange.ofVersions(11, 12)))
         .singleElement()
         .matches(ChangeRecord::getCleared);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 29})
+  void sweepsArchiveObjectsThatDuplicatedPutsStoreAfterErasure(int delayMinutes) {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    scenario.saveWrites(holder, 8);
+    scenario.saveWrite(holder, createLargeWrite(5000));
+    waitForIngest();
+    Map<String, Found> copies = copyArchiveObjects(10);
+    assertThat(copies.keySet())
+        .anyMatch(name -> name.contains("/large/"))
+        .anyMatch(name -> name.matches("history/./\\d+/.*"));
+    eraseKey(holder);
+    scenario.saveWrite(holder, createLargeWrite(6000));
+    scenario.world.runFor(Duration.ofMinutes(delayMinutes));
+
+    scenario.store.getObjects().putAll(copies);
+    scenario.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(scenario.store.getObjects().keySet()).doesNotContainAnyElementsOf(copies.keySet());
+    assertThat(readRecords(KeyRange.ofVersions(9, 11)).get(1).getEntriesList())
+        .anyMatch(entry -> entry.getNewValue().size() == 6000);
+    assertThat(runFsck()).isEmpty();
+  }
+
+  @Test
+  void deletesDuplicatedIntervalObjectInIdleCluster() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    scenario.saveWrites(holder, 1);
+    scenario.world.runFor(Duration.ofSeconds(7));
+    Map<String, Found> copies = copyArchiveObjects(2);
+    assertThat(copies.keySet()).anyMatch(name -> name.startsWith(ObjectNames.INTERVAL_PREFIX));
+    eraseKey(holder);
+    scenario.world.runFor(Duration.ofSeconds(20));
+
+    scenario.store.getObjects().putAll(copies);
+    scenario.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.store.getObjects().keySet()).doesNotContainAnyElementsOf(copies.keySet());
+  }
+
+  @Test
+  void continuesPendingErasureOfCrashedMaintainer() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    scenario.saveWrite(holder, createLargeWrite(200_000));
+    scenario.saveWrites(holder, 1);
+    waitForIngest();
+    scenario.saveWrite(
+        holder,
+        scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    scenario.store.addRule(
+        request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
+    scenario.world.waitUntil(() -> getManifest().getPendingErasuresCount() > 0, ARCHIVE_TIMEOUT);
+    scenario.world.runFor(Duration.ofSeconds(30));
+    holder.getProcess().crash();
+    // As the collector does once all partitions have ingested the erasure.
+    scenario
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(
+            name -> {
+              Interval interval = HistoryNames.parseIntervalName(name);
+              return interval != null && interval.getSectionLengthsCount() > 0;
+            });
+    scenario.store.heal();
+
+    scenario.startReplica("b");
+    scenario.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(getManifest().getPendingErasuresList()).isEmpty();
+  }
+
+  private Map<String, Found> copyArchiveObjects(long beforeVersion) {
+    return scenario.cluster.getErasures().listObjectsWithContent(KEY, beforeVersion).stream()
+        .filter(
+            name ->
+                name.startsWith(ObjectNames.HISTORY_PREFIX)
+                    || name.startsWith(ObjectNames.INTERVAL_PREFIX))
+        .collect(toMap(name -> name, scenario.store.getObjects()::get));
   }
 
   @Test
