@@ -131,6 +131,23 @@ final class KeyRound implements Uploader.LogConfirmation {
     return round;
   }
 
+  /**
+   * Raises this round above those that the primary can reach after {@code primaryRound}, which a
+   * clock that is ahead may have chosen. Rounds grow at less than half the rate of milliseconds, so
+   * twice the lead lasts until the time of a promotion exceeds them.
+   *
+   * @return false if that has ended the round, since its running merges need the former number
+   */
+  boolean tryRaiseRound(long primaryRound) {
+    long minRound = 2 * primaryRound - replication.scheduler.getWallMillis() + 1;
+    if (minRound > round && state.hasMerges()) {
+      end(new Conflict());
+      return false;
+    }
+    round = Math.max(round, minRound);
+    return true;
+  }
+
   /** Returns an uploader of pages whose puts this round fences. */
   Uploader createUploader() {
     return new Uploader(store, this);
@@ -142,6 +159,9 @@ final class KeyRound implements Uploader.LogConfirmation {
 
   /** Replaces the state by a copy of the primary's, which was read from {@code primaryHead}. */
   void saveCopy(Head primaryHead, Snapshot snapshot) {
+    if (!tryRaiseRound(primaryHead.getRound())) {
+      return;
+    }
     try {
       state = states.openState(key, snapshot);
     } catch (CorruptObjectException e) {

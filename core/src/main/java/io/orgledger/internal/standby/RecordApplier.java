@@ -181,6 +181,9 @@ final class RecordApplier {
     }
 
     private void replayRecords(KeyRound round) {
+      if (!round.tryRaiseRound(records.get(records.size() - 1).getRound())) {
+        return;
+      }
       KeyState state = round.getState();
       long previousVersion = state.getVersion();
       long previousTime = state.getChangeTime();

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.head.EndedRound;
+import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.proto.ClusterLink;
@@ -26,6 +28,7 @@ import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
@@ -39,6 +42,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleavings of a primary and its standby that random seeds do not reach. */
 class ReplicationScenarioTest {
@@ -237,6 +242,42 @@ class ReplicationScenarioTest {
     isPrimaryHeadDamaged = false;
     world.waitUntil(() -> isErased(scenario.getHead().getSnapshot()), TIMEOUT);
     assertThat(isErased(readStandbySnapshot())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exceedsRoundsOfKeyImportedWithFastClock(boolean isCopied) throws CorruptObjectException {
+    String key = "imported";
+    long importRound = world.getWallMillis() + Duration.ofMinutes(10).toMillis();
+    if (!isCopied) {
+      startReplicator();
+    }
+    SimulatedProcess importer = world.startProcess("importer");
+    importer.execute(
+        () ->
+            new HeadStore(
+                    new StoreClient(importer.getStore(), importer, () -> true),
+                    importer.getRandom())
+                .importKey(
+                    EndedRound.ofAbsentHead(key),
+                    importRound,
+                    Snapshot.getDefaultInstance(),
+                    /* wakeMillis= */ 0,
+                    head -> {}));
+    world.runFor(Duration.ofSeconds(1));
+    scenario.saveWrite(holder, scenario.createWrite(key));
+    if (isCopied) {
+      world.runFor(POLL_INTERVAL);
+      startReplicator();
+    }
+    holder.getProcess().crash();
+
+    promoteStandby();
+
+    Found head = standby.getObjects().get(ObjectNames.getHeadName(key));
+    assertThat(StoredHead.decode(key, head).head().getRound())
+        .as("the round, with room for takeovers without a write")
+        .isGreaterThan(importRound + 1000);
   }
 
   private static boolean isErased(Snapshot snapshot) {
