@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * One entry of {@code delivery_barriers} in the {@code cluster} object, which is renewed until it
- * is closed. It expires if its process dies. Opening and closing block.
+ * is closed. It expires if its process dies, by the store's clock, which the replicas share.
+ * Opening and closing block.
  */
 public final class DeliveryBarrierLease implements AutoCloseable {
   private static final long LEASE_MILLIS = SECONDS.toMillis(60);
@@ -50,22 +51,23 @@ public final class DeliveryBarrierLease implements AutoCloseable {
   }
 
   private synchronized void updateEntry() {
-    long nowMillis = System.currentTimeMillis();
     try (EventLoop loop = new EventLoop(error -> {}, /* separateIoThreads= */ false)) {
-      Bucket.openReadOnly(loop, location, new Metrics())
-          .updateRecord(
-              record -> {
-                Map.copyOf(record.getDeliveryBarriersMap())
-                    .forEach(
-                        (leaseId, expiryMillis) -> {
-                          if (leaseId == id || expiryMillis < nowMillis) {
-                            record.removeDeliveryBarriers(leaseId);
-                          }
-                        });
-                if (!isClosed) {
-                  record.putDeliveryBarriers(id, nowMillis + LEASE_MILLIS);
-                }
-              });
+      Bucket bucket = Bucket.openReadOnly(loop, location, new Metrics());
+      long storeMillis = bucket.getStore().getClockMillis();
+      long nowMillis = storeMillis != 0 ? storeMillis : System.currentTimeMillis();
+      bucket.updateRecord(
+          record -> {
+            Map.copyOf(record.getDeliveryBarriersMap())
+                .forEach(
+                    (leaseId, expiryMillis) -> {
+                      if (leaseId == id || expiryMillis < nowMillis) {
+                        record.removeDeliveryBarriers(leaseId);
+                      }
+                    });
+            if (!isClosed) {
+              record.putDeliveryBarriers(id, nowMillis + LEASE_MILLIS);
+            }
+          });
     } catch (UncheckedIOException e) {
       onWarning.accept("cannot update the delivery barrier: " + e.getMessage());
     }

@@ -92,7 +92,7 @@ public final class ApplicationRunner implements OperationRunner {
     dispatcher =
         new OutboxDispatcher(
             outboxes,
-            new DeliveryBarrier(scheduler, settings.cluster()),
+            new DeliveryBarrier(timeSource, settings.cluster()),
             scheduler,
             metrics,
             lanes);

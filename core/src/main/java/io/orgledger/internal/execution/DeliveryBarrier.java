@@ -3,7 +3,7 @@ package io.orgledger.internal.execution;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.orgledger.api.Outbox;
-import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.time.TimeSource;
 
 /**
  * Tells whether an export has asked the fleet to start no attempt and save no answer of internal
@@ -17,11 +17,11 @@ final class DeliveryBarrier {
   /** A later expiry is from a clock that is wrong, and would stop deliveries until then. */
   private static final long MAX_LEASE_MILLIS = MINUTES.toMillis(20);
 
-  private final Scheduler scheduler;
+  private final TimeSource timeSource;
   private final ClusterStatus cluster;
 
-  DeliveryBarrier(Scheduler scheduler, ClusterStatus cluster) {
-    this.scheduler = scheduler;
+  DeliveryBarrier(TimeSource timeSource, ClusterStatus cluster) {
+    this.timeSource = timeSource;
     this.cluster = cluster;
   }
 
@@ -31,11 +31,16 @@ final class DeliveryBarrier {
 
   boolean isActive() {
     for (long expiryMillis : cluster.clusterRecord().get().getDeliveryBarriersMap().values()) {
-      long remainingMillis = expiryMillis - scheduler.getWallMillis();
+      long remainingMillis = expiryMillis - readStoreMillis();
       if (remainingMillis > 0 && remainingMillis <= MAX_LEASE_MILLIS) {
         return true;
       }
     }
     return false;
+  }
+
+  private long readStoreMillis() {
+    long storeMillis = timeSource.getStoreMillis();
+    return storeMillis != 0 ? storeMillis : timeSource.readTime().earliestMillis();
   }
 }

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryBarrierTest {
   private static final Outbox<String, Empty> TRANSFERS =
@@ -103,6 +105,22 @@ class DeliveryBarrierTest {
   void ignoresALeaseFromAClockThatIsFarAhead() {
     setBarrier(Duration.ofDays(1));
     enqueueMessage(TRANSFERS, "transfer");
+
+    assertThat(deliveredIds).containsExactly("transfer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-10, 10})
+  void measuresTheLeaseWithTheClockOfTheStore(int skewMinutes) {
+    Duration skew = Duration.ofMinutes(skewMinutes);
+    setBarrier(skew.plusMinutes(1));
+    fixture.storeClockMillis = fixture.getTime().plus(skew).toEpochMilli();
+    enqueueMessage(TRANSFERS, "transfer");
+    assertThat(deliveredIds).isEmpty();
+
+    fixture.storeClockMillis += Duration.ofMinutes(1).toMillis();
+    fixture.advance(Duration.ofMinutes(1));
+    fixture.fireDueTimers();
 
     assertThat(deliveredIds).containsExactly("transfer");
   }
