@@ -9,6 +9,7 @@ import io.orgledger.backup.Totals.Count;
 import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
 import io.orgledger.json.JsonFields;
 import io.orgledger.ledger.format1.Format1Audit;
+import io.orgledger.ledger.job.Jobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
@@ -119,6 +120,9 @@ final class ImportPass {
       throw new UncheckedIOException("cannot be read from the file: " + e.getMessage(), e);
     }
     transaction.forEachEntry(orgTotals::addEntry);
+    if (org.first().kind() == Part.Kind.SNAPSHOT && org.first().checksum() != null) {
+      Jobs.checkRestoredJobs(transaction);
+    }
     if (org.first().kind() == Part.Kind.SNAPSHOT
         && org.first().checksum() == null
         && file.getFormat1Owner() == Format1Owner.INFERRED) {

@@ -120,6 +120,31 @@ public interface Transaction extends StateView {
    */
   boolean isRestored();
 
+  /** Returns whether the key still has the pause with which an export was imported. */
+  default boolean isPausedByRestore() {
+    // Only implementations outside this library, such as test doubles, use this body.
+    return false;
+  }
+
+  /**
+   * Applies the lower bounds of a {@link RequestId}'s timestamp to {@code timestamp}: 35 days, and
+   * the key's {@linkplain ImportTransaction#setRequestFloorMillis request floor}. Unlike {@link
+   * #getTime}, a check that passes does not make the write wait for clocks that disagree.
+   *
+   * @throws RejectedException with {@link ErrorCodes#OUTSIDE_WINDOW}
+   */
+  default void checkTimestampAge(Instant timestamp) {
+    // Only implementations outside this library, such as test doubles, use this body.
+  }
+
+  /**
+   * Like {@link #checkTimestampAge}, for the upper bound of one hour after the current time. It
+   * passes within an import.
+   */
+  default void checkTimestampLead(Instant timestamp) {
+    // Only implementations outside this library, such as test doubles, use this body.
+  }
+
   /**
    * Returns the time of the latest restore, promotion or accepted loss that may have dropped writes
    * of this key, or null. Those writes may have used values that a counter of this key has yet to

@@ -9,11 +9,13 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Entry;
 import io.orgledger.api.Erasure;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.Limits;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Namespace;
 import io.orgledger.api.OutboxEntry;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
@@ -234,6 +236,11 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   }
 
   @Override
+  public void checkTimestampLead(Instant timestamp) {
+    // An import has no change record, whose time would have to bound the timestamp.
+  }
+
+  @Override
   public void restoreEntry(Entry entry) {
     restoreItem(() -> put(entry.name(), entry.value()));
   }
@@ -338,6 +345,14 @@ public final class ImportedState extends StateTransaction implements ImportTrans
     long nextDueMillis = computeNextDueMillis();
     UnaryOperator<StoredRequest> requestMapper = format1Results.createMapper(version);
     boolean hasMessages = MessageTable.hasMessages(this);
+    if (hasMessages && getFeatureLevel() < FeatureLevel.LEVEL_3.getNumber()) {
+      // A holder of release 0.2.0 would not deliver them, and its erasure would drop the receipts.
+      throw new RejectedException(
+          ErrorCodes.INVALID,
+          "messages and transfers need feature level 3, but the cluster has "
+              + getFeatureLevel()
+              + "; finish the upgrade and run 'orgledger migrate'");
+    }
     close();
     List<StateEntry> entries = listWrittenEntries();
     if (maxRequestVersion > version) {

@@ -18,6 +18,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.format1.Format1Timers;
+import io.orgledger.internal.page.IdWindows;
 import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.page.StoredRequest;
@@ -73,6 +74,31 @@ class StateTransaction extends StateReader implements Transaction {
   public boolean isRestored() {
     return cluster.clusterRecord().get().getFirstRound() != 0
         || overlay.get(StoredNames.RESTORED) != null;
+  }
+
+  @Override
+  public boolean isPausedByRestore() {
+    return RestorePause.findValue(this) != null;
+  }
+
+  @Override
+  public void checkTimestampAge(Instant timestamp) {
+    rejectOutsideWindow(
+        IdWindows.findAgeRefusal(
+            timestamp.toEpochMilli(), time.earliestMillis(), state.getRequestFloorMillis()));
+  }
+
+  @Override
+  public void checkTimestampLead(Instant timestamp) {
+    rejectOutsideWindow(IdWindows.findLeadRefusal(timestamp.toEpochMilli(), time.latestMillis()));
+  }
+
+  private void rejectOutsideWindow(@Nullable String refusal) {
+    if (refusal != null) {
+      // Only the rejection depends on the time, so it waits until the clocks agree.
+      readTimeMillis();
+      throw new RejectedException(ErrorCodes.OUTSIDE_WINDOW, refusal);
+    }
   }
 
   @Override

@@ -22,11 +22,22 @@ public final class IdWindows {
     if (timestampMillis == StoredRequest.NO_TIMESTAMP) {
       return null;
     }
+    String refusal = findLeadRefusal(timestampMillis, nowMillis);
+    return refusal != null ? refusal : findAgeRefusal(timestampMillis, nowMillis, floorMillis);
+  }
+
+  /** Returns the part of {@link #findRefusal} for a timestamp that is too late. */
+  public static @Nullable String findLeadRefusal(long timestampMillis, long nowMillis) {
+    return isTooNew(timestampMillis, nowMillis)
+        ? describe(timestampMillis, "is more than 1 hour after", nowMillis)
+        : null;
+  }
+
+  /** Returns the part of {@link #findRefusal} for a timestamp that is too early. */
+  public static @Nullable String findAgeRefusal(
+      long timestampMillis, long nowMillis, long floorMillis) {
     if (isTooOld(timestampMillis, nowMillis)) {
       return describe(timestampMillis, "is more than 35 days before", nowMillis);
-    }
-    if (isTooNew(timestampMillis, nowMillis)) {
-      return describe(timestampMillis, "is more than 1 hour after", nowMillis);
     }
     if (floorMillis != 0 && timestampMillis < floorMillis) {
       return describe(timestampMillis, "precedes the retained ids, which start at", floorMillis);

@@ -255,6 +255,24 @@ class ClockStepTest {
         .isEqualTo(WriteResult.Status.REJECTED);
   }
 
+  @Test
+  void acceptsTimestampInItsWindowWhileTheClocksDisagree() {
+    Instant start = fixture.getTime();
+    fixture.storeClockMillis = start.minusSeconds(1000).toEpochMilli();
+
+    assertThat(tryWriteWithTimestamp(start).isSaved()).isTrue();
+    assertThat(tryWriteWithTimestamp(start.plusSeconds(7200)).status())
+        .isEqualTo(WriteResult.Status.UNAVAILABLE);
+  }
+
+  private WriteResult<Empty> tryWriteWithTimestamp(Instant timestamp) {
+    return fixture.tryWrite(
+        transaction -> {
+          transaction.checkTimestampAge(timestamp);
+          transaction.checkTimestampLead(timestamp);
+        });
+  }
+
   private WriteResult<Empty> tryWriteNotBefore(Instant time) {
     return fixture.tryWrite(
         transaction -> {

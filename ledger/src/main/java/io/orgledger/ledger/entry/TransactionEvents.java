@@ -1,5 +1,6 @@
 package io.orgledger.ledger.entry;
 
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.EntryOperation;
 import io.orgledger.ledger.proto.EventOperation;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The usage event of a transaction. There is at most one, as in every change record. */
 final class TransactionEvents {
-  // The window of other events, which their request ids enforce. Past reads rely on MAX_LEAD.
   private static final Duration MAX_AGE = Duration.ofDays(35);
   private static final Duration MAX_LEAD = Duration.ofHours(1);
 
@@ -42,15 +42,24 @@ final class TransactionEvents {
 
   static void recordEvent(Transaction transaction, EventOperation operation) {
     UsageEvent event = convertEvent(operation);
-    Instant now = transaction.getTime();
-    if (event.timestamp().isBefore(now.minus(MAX_AGE))
-        || event.timestamp().isAfter(now.plus(MAX_LEAD))) {
+    try {
+      transaction.checkTimestampAge(event.timestamp());
+      transaction.checkTimestampLead(event.timestamp());
+    } catch (RejectedException e) {
+      checkRange(event.timestamp(), transaction.getTime());
+      throw e;
+    }
+    Usage.RECORD.execute(transaction, event);
+  }
+
+  /** The request id recognizes a retry, so only the key's request floor leaves a doubt. */
+  private static void checkRange(Instant timestamp, Instant now) {
+    if (timestamp.isBefore(now.minus(MAX_AGE)) || timestamp.isAfter(now.plus(MAX_LEAD))) {
       throw new InvalidInputException(
           "timestamp",
           "be from 35 days before to one hour after the current time " + now,
-          event.timestamp().toString());
+          timestamp.toString());
     }
-    Usage.RECORD.execute(transaction, event);
   }
 
   private static UsageEvent convertEvent(EventOperation operation) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedEvents {
   /**
    * The time of a record is at most an hour before the timestamp of its event. The second hour is
-   * slack for the usage of an application's own commands.
+   * slack for clocks, and for the application commands of earlier releases.
    */
   static final Duration MAX_TIMESTAMP_LEAD = Duration.ofHours(2);
 

@@ -23,7 +23,7 @@ public final class InvoiceDraft {
   /** The limit on the tiers of all prices of one request. */
   public static final int MAX_TIER_COUNT = 10_000;
 
-  private static final int TIERS_FEATURE_LEVEL = 3;
+  public static final int TIERS_FEATURE_LEVEL = 3;
   private static final int MAX_LINE_COUNT = 1000;
   private static final int MAX_PRICE_COUNT = 10_000;
   private static final int MAX_DESCRIPTION_BYTES = 4096;

@@ -13,6 +13,7 @@ import io.orgledger.ledger.storage.EntryNames;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Keeps the actions of earlier definitions in their own entries, once a job's entry is large. */
 final class JobActionStore {
@@ -24,9 +25,21 @@ final class JobActionStore {
   /** Returns a definition with the job's id and the action of its next run. */
   static JobDefinition getNextAction(StateView view, Job job) {
     return job.getEarlierRunsCount() > 0 && job.getEarlierRuns(0).hasActionNumber()
-        ? requireNonNull(
-            view.get(getName(job, job.getEarlierRuns(0).getActionNumber()), ACTION_CODEC))
+        ? getAction(view, job, job.getEarlierRuns(0))
         : JobRuns.getNextDefinition(job);
+  }
+
+  /** Returns a definition with each action that a run of {@code job} may have. */
+  static Stream<JobDefinition> streamActions(StateView view, Job job) {
+    return Stream.concat(
+        job.getEarlierRunsList().stream().map(runs -> getAction(view, job, runs)),
+        Stream.of(job.getDefinition()));
+  }
+
+  private static JobDefinition getAction(StateView view, Job job, DueRuns runs) {
+    return runs.hasActionNumber()
+        ? requireNonNull(view.get(getName(job, runs.getActionNumber()), ACTION_CODEC))
+        : runs.getDefinition();
   }
 
   /** Stores the actions that exceed the inline limit, and returns {@code job} without them. */

@@ -118,6 +118,21 @@ public final class Jobs {
         });
   }
 
+  /** Rejects the jobs of a restored export if the cluster's feature level lacks their prices. */
+  public static void checkRestoredJobs(Transaction transaction) {
+    if (transaction.getFeatureLevel() >= InvoiceDraft.TIERS_FEATURE_LEVEL) {
+      return;
+    }
+    transaction.runInNamespace(
+        NAMESPACE,
+        () ->
+            transaction.scan(NameRange.ofPrefix(EntryNames.JOB_PREFIX), Integer.MAX_VALUE).stream()
+                .map(entry -> JobStore.decodeJob(transaction, entry.value()))
+                .flatMap(job -> JobActionStore.streamActions(transaction, job))
+                .forEach(
+                    action -> InvoiceDraft.checkFeatureLevel(transaction, action.getInvoice())));
+  }
+
   /** Decodes the value of a job's entry or of its progress entry, each without the other. */
   public static Job decodeJob(byte[] value) {
     return JobGuard.removeGuard(Codecs.JOB.decode(value));

@@ -97,6 +97,8 @@ public final class Usage {
   }
 
   private static Empty recordEvent(Transaction transaction, UsageEvent event) {
+    // Past reads rely on this bound, which the write's request id may lack.
+    transaction.checkTimestampLead(event.timestamp());
     String meter = event.meter();
     String name = EntryNames.ofMeter(meter);
     byte[] stored = transaction.get(name);

@@ -174,6 +174,25 @@ class JobUndoTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, -1, false", "true, -1, true", "false, 2, true"})
+  void confirmsRunOnlyIfItsEditMayBeRepeated(
+      boolean isPausedByRestore, int restoreHours, boolean needsConfirmation) {
+    JobState edited = state.exportState();
+    edited.isPausedByRestore = isPausedByRestore;
+    edited.lossyRestoreTime = edited.time.plus(Duration.ofHours(restoreHours));
+    edited.putOneTimeJob(edited.time.plus(Duration.ofHours(1)));
+    edited.time = edited.time.plus(Duration.ofHours(3));
+    putSchedules(edited, "0 0 1 1 *@UTC");
+
+    if (needsConfirmation) {
+      assertThatThrownBy(() -> edited.fireUntil(1)).hasMessageContaining("may have billed it");
+    } else {
+      edited.fireUntil(1);
+      assertThat(edited.listInvoices()).hasSize(1);
+    }
+  }
+
   /** The source makes two runs after the edits, which are due when the restore repeats those. */
   private JobState restoreAfterEdits(String schedules) {
     putSchedules(state, "0 6 1 * *@UTC;0 0 1 * *@NY");
