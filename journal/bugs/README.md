@@ -52,11 +52,14 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Without the permission to delete, an erasure stayed pending](fixed/commit/erasure-without-delete-permission.md)
 - [A fence could skip a slot that its listing omitted](fixed/commit/fence-skipped-slot.md)
 - [A fenced holder answered `duplicate` for an undone event](fixed/commit/fenced-holder-confirms-undone-event.md)
+- [No sweep deleted erased content that a duplicated put stored in the history](fixed/commit/history-objects-outlive-sweeps.md)
 - [A large sealed log delayed every erasure](fixed/commit/large-log-delays-erasure.md)
 - [Bursts over many keys delay small writes (partly open)](fixed/commit/large-records-fill-root.md)
 - [A late batch got no root commit after the stream saved an earlier one](fixed/commit/late-batch-gets-no-root.md)
+- [An interval object between two listings delayed an erasure by over 6 minutes](fixed/commit/late-interval-object-stalls-erasure.md)
 - [Reads of a sealed log kept records and gaps on the heap without a reservation](fixed/commit/log-reads-without-reservation.md)
 - [A log with over 32,768 unavailable keys got no early trim](fixed/commit/many-unavailable-keys-delay-trim.md)
+- [A restart of a partition's maintainer delayed an erasure by over 6 minutes](fixed/commit/new-maintainer-misses-pending-erasure.md)
 - [The write p99 doubled for periods of seconds](fixed/commit/periods-of-stream-fallbacks.md)
 - [A debit that had got 409 or 422 was applied after a restore](fixed/commit/rejected-debit-applies-after-restore.md)
 - [A replica that could not open its log blocked every erasure](fixed/commit/rejoining-replica-blocks-erasure.md)
@@ -112,6 +115,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ledger
 
+- [Events without a timestamp in their request id skipped the rules of events](fixed/ledger/events-skip-window-of-request-ids.md)
+- [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)
 - [A transfer number named two transfers](fixed/ledger/transfer-number-names-two.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
 - [A cancelled job skipped a run when it got the same instants in another zone](fixed/ledger/cancelled-job-skips-run-in-other-zone.md)
@@ -241,6 +246,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
 - [One rejected request before a restore made it repeat invoice numbers](fixed/operations/rejection-before-restore-repeats-numbers.md)
 - [A planned move made every organization skip invoice numbers](fixed/operations/move-skips-numbers-of-all.md)
 - [`init` created a cluster over existing data](fixed/operations/init-over-existing-data.md)
@@ -338,6 +344,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Sealed logs and engines' mailboxes took memory before any reservation](fixed/ownership/memory-counted-after-allocation.md)
 - [`migrate` ended the scan for creation markers too early](fixed/ownership/migrate-ends-marker-scan-early.md)
 - [After the loss of a zone, some keys waited 3 s for a repeated offer](fixed/ownership/offer-ahead-of-view.md)
+- [A promotion lowered the round of a key that was imported with a fast clock](fixed/ownership/promotion-lowers-round.md)
 - [A recovery's batch left no memory for its own offers](fixed/ownership/recovery-batch-displaces-offers.md)
 - [The records of sealed logs were on the heap without a reservation](fixed/ownership/recovery-records-not-counted.md)
 - [A survivor exited when it refused a recovery](fixed/ownership/refused-recovery-stops-replica.md)
@@ -428,6 +435,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A clock jump expired request ids](fixed/time/clock-jump-expires-ids.md)
 - [A clock jump made a key reject current events](fixed/time/clock-jump-raises-floor.md)
 - [An edit kept the old price while the store's clock was ahead](fixed/time/edit-with-store-ahead.md)
+- [An export's clock prolonged or disabled the delivery barrier](fixed/time/export-clock-changes-barrier.md)
 - [The record of a write in a head could precede its event by hours](fixed/time/head-write-precedes-its-event.md)
 - [Ids never expired on a store without a `Date` header](fixed/time/ids-without-date-header.md)
 - [A job with large payloads refused its 33rd due definition](fixed/time/large-due-definitions.md)

@@ -27,7 +27,7 @@ So until the signatures expire, only an object that stays under the name rejects
 
 - Each put that can store the content was signed before the completion. A placeholder is signed before its log is confirmed open (rule 20), and a segment before its log is purged or its slot has a tombstone (rule 21).
 - The store refuses a signature that is 15 minutes old, and one that is 15 minutes ahead. So the last such put begins within 30 minutes.
-- Every name has a sweep: the key's holder purges the logs of all members and lists the key's pages, and a marker names each retired log.
+- Every name has a sweep: the key's holder purges the logs of all members and lists the key's pages and its partition of the history, and a marker names each retired log.
 - No failure cancels a sweep. A head records the key's last sweep (`swept_version`) only after its deletions, and each holder repeats it until then. A log's marker is stored before its member object is deleted, and is deleted after its sweep.
 
 The last point was false at first. Sweeps were timers of one process: a holder resumed them only within an hour of the completion, and nobody resumed those of a retired log. The content then stayed until `fsck --collect`.
