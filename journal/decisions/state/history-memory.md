@@ -28,6 +28,11 @@ A step waits for its stored ranges, open records and output, and then for its la
 reservation, so reads cannot deadlock. That is why a feed page resolves its references only after all its partitions. A fixed reservation for each read was rejected: eight idle polls of the feed would evict the page cache.
 Each of the two accounts of reads holds at most a quarter of the work limit, or one item, and ranks behind maintenance. Under pressure, reads therefore run one at a time.
 
+## Failures
+
+- Shipping and applying first shared one budget. A copy keeps its window's memory until the cut advances, so an oversized reservation blocked the shipping that it waited for. `PromotionScenarioTest` found it, and each now has its own budget.
+- 0.3.0 passed the first version of the soak's `memory` mode, whose readers never met a page of only large values. With that phase its replicas exit at the first reads; one run of 150 s with the fix had no violation.
+
 ## Not covered
 
 - A source needs one whole stored block. With hundreds of logs of incompressible 128 KB events, that excess is counted only once it is loaded.
