@@ -76,6 +76,13 @@ public final class StoreOptions {
               + " writes.")
   boolean directMinioAllowed;
 
+  // Off, because such a cluster lacks all later writes and erasures; turn it on to recover the
+  // writes that a promotion has lost (journal/decisions/state/verified-promotion.md).
+  @Option(
+      names = "--allow-replaced",
+      description = "Read a cluster that a promoted standby has replaced.")
+  boolean replacedClusterAllowed;
+
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
@@ -118,7 +125,9 @@ public final class StoreOptions {
 
   private StoreLocation.Builder createBuilder(List<String> storeUrls, List<String> storeEndpoints) {
     StoreLocation.Builder builder =
-        StoreLocation.newBuilder().setDirectMinioAllowed(directMinioAllowed);
+        StoreLocation.newBuilder()
+            .setDirectMinioAllowed(directMinioAllowed)
+            .setReplacedClusterAllowed(replacedClusterAllowed);
     storeUrls.forEach(builder::addUrl);
     storeEndpoints.forEach(builder::addEndpoint);
     if (trustedCertificates != null) {

@@ -10,11 +10,18 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Replica;
 import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.bucket.StandbyReplication;
+import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.proto.ClusterLink;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.ReplicationSettings;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Webhook;
@@ -31,6 +38,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -130,6 +138,10 @@ class StandbyCommandsTest {
     assertThat(charges.values()).containsExactlyInAnyOrder("january", "february");
     assertThat(standby.runCommand("fsck").exitCode()).isZero();
     assertThat(primary.runCommand("fsck").exitCode()).isZero();
+    String exportFile = directory.resolve("export.jsonl").toString();
+    assertThat(primary.runCommand("get", "acme").err()).contains("has replaced this cluster");
+    assertThat(primary.runCommand("export", exportFile).err()).contains("--allow-replaced");
+    assertThat(primary.runCommand("export", "--allow-replaced", exportFile).exitCode()).isZero();
   }
 
   @Test
@@ -209,6 +221,131 @@ class StandbyCommandsTest {
     assertThat(Bucket.readRecord(primary.getLocation()).getStandbysList()).isEmpty();
     assertThat(runReplicate().err()).contains("was detached");
     assertThat(standby.runCommand("promote").err()).contains("was detached");
+  }
+
+  @Test
+  void marksTheStandbyBeforeItsDetachment() throws Exception {
+    seedStandby();
+
+    assertThat(runReplicate("--detach").exitCode()).isZero();
+
+    assertThat(standby.runCommand("promote", "--primary-lost").err()).contains("was detached");
+  }
+
+  @Test
+  void detachesADeletedStandbyOnlyIfItIsDeclaredLost() throws Exception {
+    seedStandby();
+    deleteStandbyCluster();
+
+    assertThat(runReplicate("--detach").err()).contains("--standby-lost");
+    assertThat(runReplicate("--detach", "--standby-lost").exitCode()).isZero();
+
+    assertThat(Bucket.readRecord(primary.getLocation()).getStandbysList()).isEmpty();
+  }
+
+  @Test
+  void refusesToDetachAPromotedStandby() throws Exception {
+    seedStandby();
+    expectJson(0, standby.runCommand("promote", "--json", "--primary-lost"));
+
+    assertThat(runReplicate("--detach").err()).contains("it has been promoted");
+
+    assertThat(Bucket.readRecord(primary.getLocation()).hasSuccessor()).isTrue();
+  }
+
+  @Test
+  void recordsThePromotionBeforeAReplicaStops() throws Exception {
+    seedStandby();
+    var successorAtStop = new CompletableFuture<Boolean>();
+    primary.startReplica(
+        provider,
+        Replica.newBuilder()
+            .setFatalErrorHandler(
+                error ->
+                    successorAtStop.complete(
+                        Bucket.readRecord(primary.getLocation()).hasSuccessor())));
+
+    expectJson(0, standby.runCommand("promote", "--json", "--primary-lost"));
+
+    assertThat(successorAtStop.get()).isTrue();
+  }
+
+  @Test
+  void usesTheAddressesOfTheLatestReplicator() throws Exception {
+    seedStandby();
+    ClusterLink primaryLink = Bucket.readRecord(standby.getLocation()).getOrigin().getPrimary();
+    ClusterLink standbyLink = Bucket.readRecord(primary.getLocation()).getStandbys(0).getStandby();
+    String outdatedUrl = "s3://ledger/outdated";
+    updateRecord(
+        standby, record -> record.getOriginBuilder().getPrimaryBuilder().setUrls(0, outdatedUrl));
+    updateRecord(
+        primary,
+        record -> record.getStandbysBuilder(0).getStandbyBuilder().setUrls(0, outdatedUrl));
+    assertThat(standby.runCommand("promote").err()).contains(outdatedUrl, "--primary-lost");
+
+    try (StandbyReplication unused = startReplication()) {
+      assertThat(Bucket.readRecord(standby.getLocation()).getOrigin().getPrimary())
+          .isEqualTo(primaryLink);
+      waitUntil(
+          () ->
+              Bucket.readRecord(primary.getLocation())
+                  .getStandbys(0)
+                  .getStandby()
+                  .equals(standbyLink));
+    }
+
+    assertThat(expectJson(0, standby.runCommand("promote", "--json")).get("lossless").asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void changesNothingIfThePrimaryAcceptsNoPut() throws Exception {
+    seedStandby();
+    primary
+        .emulator
+        .createAdminClient()
+        .addFault(FaultRule.of(FaultRule.Action.ERROR).withMethod(RequestType.PUT));
+
+    assertThat(standby.runCommand("promote", "--primary-timeout", "1s").err())
+        .contains("--primary-lost");
+
+    assertThat(Bucket.readRecord(standby.getLocation()).getOrigin().getRole())
+        .isEqualTo(StandbyOrigin.Role.ROLE_FOLLOWING);
+  }
+
+  @Test
+  void refusesToExportAStandbyWithInternalOutboxesAsACut() throws Exception {
+    seedStandby();
+    updateRecord(standby, record -> record.setHasInternalOutboxes(true));
+    String file = directory.resolve("export.jsonl").toString();
+
+    assertThat(standby.runCommand("export", file).err()).contains("not a consistent cut");
+
+    assertThat(standby.runCommand("export", "--independent-keys", file + "2").exitCode()).isZero();
+  }
+
+  private void seedStandby() throws Exception {
+    expectJson(0, primary.importText("{'org':'acme'}"));
+    try (StandbyReplication replication = startReplication()) {
+      waitUntil(() -> Progress.isSeeded(replication.readStatus().join().progress()));
+    }
+  }
+
+  private void deleteStandbyCluster() {
+    try (var loop = new EventLoop(error -> {})) {
+      var result = new CompletableFuture<ObjectStore.DeleteResult>();
+      Bucket.openReadOnly(loop, standby.getLocation(), new Metrics())
+          .getStore()
+          .delete(List.of(ObjectNames.CLUSTER), result::complete);
+      result.join();
+    }
+  }
+
+  private static void updateRecord(
+      TestDeployment deployment, Consumer<ClusterRecord.Builder> change) {
+    try (var loop = new EventLoop(error -> {})) {
+      Bucket.openReadOnly(loop, deployment.getLocation(), new Metrics()).updateRecord(change);
+    }
   }
 
   /**

@@ -52,6 +52,7 @@ public final class StoreLocation {
   private final boolean pathStyle;
   private final boolean instanceMetadataEnabled;
   private final boolean directMinioAllowed;
+  private final boolean replacedClusterAllowed;
 
   /**
    * One bucket prefix.
@@ -90,6 +91,7 @@ public final class StoreLocation {
     azureAccountKey = builder.azureAccountKey;
     trustedCertificates = builder.trustedCertificates;
     directMinioAllowed = builder.directMinioAllowed;
+    replacedClusterAllowed = builder.replacedClusterAllowed;
     boolean hasEndpoint = !builder.endpoints.isEmpty();
     pathStyle = Objects.requireNonNullElse(builder.pathStyle, hasEndpoint);
     instanceMetadataEnabled =
@@ -156,6 +158,11 @@ public final class StoreLocation {
     return directMinioAllowed;
   }
 
+  /** Returns whether a reader may open a cluster that a promoted standby has replaced. */
+  public boolean isReplacedClusterAllowed() {
+    return replacedClusterAllowed;
+  }
+
   /** Returns whether every endpoint is {@code localhost} or a loopback address. */
   public boolean isLoopback() {
     return shards.stream()
@@ -185,6 +192,7 @@ public final class StoreLocation {
     private @Nullable Boolean pathStyle;
     private @Nullable Boolean instanceMetadataEnabled;
     private boolean directMinioAllowed;
+    private boolean replacedClusterAllowed;
 
     private Builder() {}
 
@@ -328,6 +336,16 @@ public final class StoreLocation {
      */
     public Builder setDirectMinioAllowed(boolean directMinioAllowed) {
       this.directMinioAllowed = directMinioAllowed;
+      return this;
+    }
+
+    /**
+     * Lets a reader open a cluster that a promoted standby has replaced. Default: false, since that
+     * cluster lacks all later writes and erasures. Set it to recover the writes that a promotion
+     * has lost. See journal/decisions/state/verified-promotion.md.
+     */
+    public Builder setReplacedClusterAllowed(boolean replacedClusterAllowed) {
+      this.replacedClusterAllowed = replacedClusterAllowed;
       return this;
     }
 

@@ -275,6 +275,16 @@ public final class Bucket {
     return this;
   }
 
+  /** Throws if a standby has replaced the cluster, unless the location allows that. */
+  public Bucket checkCurrent() {
+    if (stored.record().hasSuccessor() && !location.isReplacedClusterAllowed()) {
+      throw Futures.newFailure(
+          "cannot read %s: %s; use that location, or read the outdated data with --allow-replaced or setReplacedClusterAllowed"
+              .formatted(shards.get(0), Standbys.findWriteRefusal(stored.record())));
+    }
+    return this;
+  }
+
   /** Returns what another cluster stores of this one. */
   ClusterLink createLink() {
     return ClusterLinks.createLink(stored.record().getClusterId(), location, opener.getRegion());

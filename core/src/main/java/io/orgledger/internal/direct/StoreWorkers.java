@@ -53,7 +53,7 @@ public final class StoreWorkers {
           settings,
           (loop, index) -> {
             if (writerSetup == null || index > 0) {
-              return Bucket.openReadOnly(loop, location, new Metrics()).getStore();
+              return Bucket.openReadOnly(loop, location, new Metrics()).checkCurrent().getStore();
             }
             Bucket bucket = Bucket.openOrCreate(loop, location, new Metrics());
             writerSetup.accept(bucket);

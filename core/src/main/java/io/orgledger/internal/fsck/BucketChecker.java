@@ -80,7 +80,9 @@ public final class BucketChecker {
   }
 
   public void start(Runnable onDone) {
-    Runnable checkKeys = () -> checkKeys(() -> new HistoryChecker(run).checkAll(onDone));
+    Runnable checkStandby = () -> new StandbyChecker(run).checkAll(onDone);
+    Runnable checkKeys =
+        () -> checkKeys(() -> new HistoryChecker(run, run.store, "").checkAll(checkStandby));
     Runnable checkUnhashedObjects =
         run.isFirstPartition() ? () -> checkMembers(() -> checkProbes(checkKeys)) : checkKeys;
     logs.checkAll(

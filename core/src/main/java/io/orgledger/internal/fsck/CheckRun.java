@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
+  final ObjectStore objects;
 
   private final UnreadableObjects unreadableObjects;
   private final boolean collects;
@@ -44,6 +45,7 @@ final class CheckRun {
     unreadableObjects =
         new UnreadableObjects(
             objects, scheduler, (name, reason) -> report(Finding.Kind.UNREADABLE, name, reason));
+    this.objects = unreadableObjects;
     store = new StoreClient(unreadableObjects, scheduler, () -> true);
 
     this.collects = collects;

@@ -3,6 +3,7 @@ package io.orgledger.internal.fsck;
 import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.history.ArchiveChecker;
 import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,22 +17,31 @@ final class HistoryChecker implements ArchiveChecker.Listener {
   private static final Pattern NAMED_REASON = Pattern.compile("object (\\S+): (.*)");
 
   private final CheckRun run;
+  private final StoreClient store;
+  private final String prefix;
 
-  HistoryChecker(CheckRun run) {
+  /** The archive is in {@code store}, whose names are relative to {@code prefix}. */
+  HistoryChecker(CheckRun run, StoreClient store, String prefix) {
     this.run = run;
+    this.store = store;
+    this.prefix = prefix;
+  }
+
+  static List<Integer> listPartitions(CheckRun run) {
+    return IntStream.range(0, HistoryNames.PARTITION_COUNT)
+        .filter(
+            index ->
+                run.range.containsByte(
+                    index * HashRange.BYTE_VALUE_COUNT / HistoryNames.PARTITION_COUNT))
+        .boxed()
+        .toList();
   }
 
   void checkAll(Runnable onDone) {
     run.runAll(
-        IntStream.range(0, HistoryNames.PARTITION_COUNT)
-            .filter(
-                index ->
-                    run.range.containsByte(
-                        index * HashRange.BYTE_VALUE_COUNT / HistoryNames.PARTITION_COUNT))
-            .boxed()
-            .toList(),
+        listPartitions(run),
         MAX_PARTITION_CONCURRENCY,
-        new ArchiveChecker(run.scheduler, run.store, this)::checkPartition,
+        new ArchiveChecker(run.scheduler, store, this)::checkPartition,
         onDone);
   }
 
@@ -41,15 +51,18 @@ final class HistoryChecker implements ArchiveChecker.Listener {
     if (named.matches()) {
       run.report(
           named.group(2).equals("absent") ? Finding.Kind.MISSING : Finding.Kind.CORRUPT,
-          named.group(1),
-          reason);
+          prefix + named.group(1),
+          named.group(2));
     } else {
-      run.report(Finding.Kind.CORRUPT, manifestName, reason);
+      run.report(Finding.Kind.CORRUPT, prefix + manifestName, reason);
     }
   }
 
   @Override
   public void onGarbage(List<String> names, Runnable onDone) {
-    run.collectObjects(names, "no manifest of the history references it", onDone);
+    run.collectObjects(
+        names.stream().map(prefix::concat).toList(),
+        "no manifest of the history references it",
+        onDone);
   }
 }

@@ -14,6 +14,7 @@ import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class CopyQueue {
   private final @Nullable KeyCopier copier;
   private final Queue<CopyRequest> importRequests = new ArrayDeque<>();
   private final List<String> repairedKeys = new ArrayList<>();
+  private final Set<String> irreparableKeys = new HashSet<>();
   private long missingCount;
 
   /** Unless {@code copiesKeys}, the primary is lost or ahead of a frozen cut, and is not read. */
@@ -171,6 +173,18 @@ final class CopyQueue {
         });
   }
 
+  /** Replaces {@code damagedKeys}, of the standby, by copies from the fenced primary. */
+  void replaceDamagedKeys(Set<String> damagedKeys, Runnable onDone) {
+    requireNonNull(copier)
+        .copyKeys(
+            damagedKeys.stream().map(key -> new CopyRequest(key, /* version= */ 0)).toList(),
+            /* isForced= */ true,
+            failed -> {
+              failed.forEach(request -> irreparableKeys.add(request.key()));
+              onDone.run();
+            });
+  }
+
   /**
    * Copies the keys that are behind those of the fenced primary, and stores those that it cannot
    * compare as missing (safety rule 56).
@@ -190,7 +204,10 @@ final class CopyQueue {
   private void copyPage(
       List<Versions> page, Map<String, List<CopyRequest>> missingByKey, Runnable onCopied) {
     List<CopyRequest> requests =
-        page.stream().filter(Versions::needsCopy).map(Versions::createRequest).toList();
+        page.stream()
+            .filter(versions -> versions.needsCopy() || irreparableKeys.contains(versions.key()))
+            .map(Versions::createRequest)
+            .toList();
     copyKeys(
         requests,
         failed -> {

@@ -41,7 +41,7 @@ final class InboxCheck {
     Consumer<CopyFailure> onFailure =
         failure ->
             replication.handleFailure(
-                "read partition " + partition,
+                "read partition " + partition + " of the inbox under " + StandbyNames.PREFIX,
                 afterTime,
                 failure,
                 () -> readRecords(partition, readTime, cutTime, onIntact, onDamage),

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The objects under {@link StandbyNames#PREFIX}, by their names relative to it. */
-final class InboxStore extends ForwardingObjectStore {
-  InboxStore(ObjectStore standby) {
+public final class InboxStore extends ForwardingObjectStore {
+  public InboxStore(ObjectStore standby) {
     super(standby);
   }
 

@@ -1,15 +1,12 @@
 package io.orgledger.internal.standby;
 
-import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.HeadPrefix;
-import io.orgledger.internal.head.KeyListing;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.head.StoredKeyLoader;
-import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -37,7 +34,7 @@ final class KeyComparison {
   /**
    * The versions of one key. That of an absent or damaged key is 0.
    *
-   * @param damage why the key is unreadable in either cluster, or null
+   * @param damage why the key is unreadable in the primary, or null
    */
   record Versions(String key, long primaryVersion, long standbyVersion, @Nullable String damage) {
     boolean needsCopy() {
@@ -65,38 +62,24 @@ final class KeyComparison {
 
   /** Passes each page of keys to {@code consumer}, with the task that reads the next. */
   void compareKeys(BiConsumer<List<Versions>, Runnable> consumer, Runnable onCompared) {
-    comparePage(new KeyListing(HashRange.ALL, /* cursor= */ null), consumer, onCompared);
-  }
-
-  private void comparePage(
-      KeyListing listing, BiConsumer<List<Versions>, Runnable> consumer, Runnable onCompared) {
-    ReplicationSettings settings = replication.settings;
-    listing.readPage(
-        primary,
-        settings.getCopyBatchSize() * HistoryNames.PARTITION_COUNT / settings.partitions().size(),
-        () -> {},
-        page -> {
-          List<Versions> versions = new ArrayList<>();
-          Runnable next =
-              page.nextCursor() == null
-                  ? onCompared
-                  : () -> comparePage(listing, consumer, onCompared);
-          ConcurrentTasks.runAll(
-              replication.scheduler,
-              page.entries().stream()
-                  .map(KeyListing.Entry::key)
-                  .filter(settings::containsKey)
-                  .toList(),
-              KEY_CONCURRENCY,
-              (key, onDone) ->
-                  readStandbyHead(
-                      key,
-                      result -> {
-                        versions.add(result);
-                        onDone.run();
-                      }),
-              () -> consumer.accept(versions, next));
-        });
+    new KeyPages(replication.settings, primary)
+        .readPages(
+            (keys, readNext) -> {
+              List<Versions> page = new ArrayList<>();
+              ConcurrentTasks.runAll(
+                  replication.scheduler,
+                  keys,
+                  KEY_CONCURRENCY,
+                  (key, onDone) ->
+                      readStandbyHead(
+                          key,
+                          versions -> {
+                            page.add(versions);
+                            onDone.run();
+                          }),
+                  () -> consumer.accept(page, readNext));
+            },
+            onCompared);
   }
 
   private void readStandbyHead(String key, Consumer<Versions> callback) {
@@ -107,18 +90,18 @@ final class KeyComparison {
         /* knownEtag= */ null,
         reservation,
         result -> {
-          long version;
-          try {
-            version =
-                result instanceof Found found ? StoredHead.decode(key, found).getBaseVersion() : 0;
-          } catch (CorruptObjectException e) {
-            callback.accept(new Versions(key, 0, 0, "in the standby, " + e.getMessage()));
-            return;
-          } finally {
-            reservation.release();
-          }
+          long version = result instanceof Found found ? decodeVersion(key, found) : 0;
+          reservation.release();
           loadPrimaryKey(key, version, callback);
         });
+  }
+
+  private static long decodeVersion(String key, Found head) {
+    try {
+      return StoredHead.decode(key, head).getBaseVersion();
+    } catch (CorruptObjectException replacedByCopy) {
+      return 0;
+    }
   }
 
   private void loadPrimaryKey(String key, long standbyVersion, Consumer<Versions> callback) {
@@ -139,8 +122,7 @@ final class KeyComparison {
                 replication.settings.getPollIntervalNanos(),
                 () -> loadPrimaryKey(key, standbyVersion, callback));
           } else {
-            callback.accept(
-                new Versions(key, 0, standbyVersion, "in the primary, " + corrupt.reason()));
+            callback.accept(new Versions(key, 0, standbyVersion, corrupt.reason()));
           }
         });
   }

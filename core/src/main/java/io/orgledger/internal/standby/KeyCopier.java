@@ -71,6 +71,12 @@ final class KeyCopier {
 
   /** Passes on the requests that damage has prevented. Each key may have several requests. */
   void copyKeys(List<CopyRequest> requests, Consumer<List<CopyRequest>> callback) {
+    copyKeys(requests, /* isForced= */ false, callback);
+  }
+
+  /** Like the above. With {@code isForced}, it also replaces a key that has the version. */
+  void copyKeys(
+      List<CopyRequest> requests, boolean isForced, Consumer<List<CopyRequest>> callback) {
     Map<String, Long> versionsByKey = new LinkedHashMap<>();
     requests.forEach(request -> versionsByKey.merge(request.key(), request.version(), Math::max));
     Set<String> failedKeys = new HashSet<>();
@@ -79,7 +85,11 @@ final class KeyCopier {
         versionsByKey.entrySet(),
         replication.settings.getCopyBatchSize(),
         (entry, onDone) ->
-            new Copy(new CopyRequest(entry.getKey(), entry.getValue()), failedKeys::add, onDone)
+            new Copy(
+                    new CopyRequest(entry.getKey(), entry.getValue()),
+                    isForced,
+                    failedKeys::add,
+                    onDone)
                 .start(),
         () ->
             callback.accept(
@@ -89,6 +99,7 @@ final class KeyCopier {
   private final class Copy {
     private final CopyRequest request;
     private final String key;
+    private final boolean isForced;
     private final Consumer<String> onFailed;
     private final Runnable onDone;
     private @Nullable ReadReservation reservation;
@@ -99,7 +110,8 @@ final class KeyCopier {
      */
     private @Nullable PageFailure lastFailure;
 
-    Copy(CopyRequest request, Consumer<String> onFailed, Runnable onDone) {
+    Copy(CopyRequest request, boolean isForced, Consumer<String> onFailed, Runnable onDone) {
+      this.isForced = isForced;
       this.request = request;
       this.onFailed = onFailed;
       this.onDone = onDone;
@@ -118,7 +130,7 @@ final class KeyCopier {
     }
 
     private void inspectKey(KeyRound round) {
-      if (round.getState().getVersion() >= Math.max(1, request.version())) {
+      if (!isForced && round.getState().getVersion() >= Math.max(1, request.version())) {
         round.finishWork();
       } else {
         loadKey(
@@ -128,6 +140,7 @@ final class KeyCopier {
     }
 
     private void loadKey(KeyRound round, PageCopier pages) {
+      long minVersion = Math.max(request.version(), round.getState().getVersion());
       releaseMemory();
       reservation = new ReadReservation(memory, replication.scheduler);
       loader.load(
@@ -139,8 +152,8 @@ final class KeyCopier {
             } else if (result instanceof StoredKeyLoader.Corrupt corrupt) {
               round.end(new KeyRound.Damaged(corrupt.reason()));
             } else if (!(result instanceof StoredKeyLoader.Loaded loaded)
-                || loaded.state().getVersion() < request.version()) {
-              round.end(new KeyRound.Damaged("the primary lacks version " + request.version()));
+                || loaded.state().getVersion() < minVersion) {
+              round.end(new KeyRound.Damaged("the primary lacks version " + minVersion));
             } else if (loaded.state().getVersion() == 0) {
               round.finishWork();
             } else {

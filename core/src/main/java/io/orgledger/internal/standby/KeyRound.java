@@ -19,11 +19,13 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyRound implements Uploader.LogConfirmation {
   private static final long ERASURE_RETRY_NANOS = MILLISECONDS.toNanos(100);
+  private static final String PROMOTED_FAILURE =
+      "the standby has been promoted, and its replicas are running";
 
   private final Replication replication;
   private final StoreClient store;
@@ -84,8 +88,12 @@ final class KeyRound implements Uploader.LogConfirmation {
     state = states.openEmptyState(key);
   }
 
-  /** Starts the first task. */
-  void open(Runnable onOpened, Consumer<Outcome> onEnded) {
+  /**
+   * Starts the first task.
+   *
+   * @param replacesDamage whether a damaged head opens as an empty state, for {@link #saveCopy}
+   */
+  void open(boolean replacesDamage, Runnable onOpened, Consumer<Outcome> onEnded) {
     onTaskEnded = onEnded;
     readHead(
         found -> {
@@ -96,12 +104,16 @@ final class KeyRound implements Uploader.LogConfirmation {
               state = states.openState(key, source.getSnapshot());
             }
           } catch (CorruptObjectException e) {
-            end(new Damaged(String.valueOf(e.getMessage())));
+            if (replacesDamage) {
+              openDamagedHead(requireNonNull(found).etag(), onOpened);
+            } else {
+              end(new Damaged(String.valueOf(e.getMessage())));
+            }
             return;
           }
           if (found != null && !source.getIsReplicated()) {
             // Safety rule 56.
-            replication.fail("the standby has been promoted, and its replicas are running");
+            replication.fail(PROMOTED_FAILURE);
             return;
           }
           // As for an import. No earlier attempt has copied pages under the same names.
@@ -112,6 +124,21 @@ final class KeyRound implements Uploader.LogConfirmation {
             putHead(source.getSnapshot(), onOpened);
           } else {
             onOpened.run();
+          }
+        });
+  }
+
+  /** The role is read after the head, so that head is not a holder's (safety rule 56). */
+  private void openDamagedHead(String etag, Runnable onOpened) {
+    replication.updateStandbyCluster(
+        UnaryOperator.identity(),
+        () -> {
+          if (Standbys.isStandby(replication.getStandbyCluster())) {
+            stored = new StoredHead(Head.newBuilder().setIsReplicated(true).build(), etag);
+            round = replication.scheduler.getWallMillis();
+            onOpened.run();
+          } else {
+            replication.fail(PROMOTED_FAILURE);
           }
         });
   }

@@ -7,8 +7,10 @@ import io.orgledger.internal.store.StoreClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,19 +50,17 @@ final class PartitionFinisher {
     return copies.getRepairedKeys();
   }
 
-  void finishPartitions(Runnable onFinished) {
+  /** {@code damagedKeys} are those of the standby, or null if they have not been searched for. */
+  void finishPartitions(@Nullable Set<String> damagedKeys, Runnable onFinished) {
     if (!Standbys.isStandby(replication.getStandbyCluster())) {
       onFinished.run();
       return;
     }
     Runnable close = () -> closeInboxes(onFinished);
-    if (copiesKeys) {
-      Runnable apply = () -> applyInboxes(() -> copies.copyOutdatedKeys(close));
-      repeatStep(
-          copies::seedNextPage,
-          () ->
-              copies.listImports(
-                  () -> repeatStep(copies::copyNextImports, () -> copies.copyMissingKeys(apply))));
+    if (copiesKeys && damagedKeys == null) {
+      new StandbyKeyCheck(replication).findDamagedKeys(found -> copyKeys(found, close));
+    } else if (copiesKeys && damagedKeys != null) {
+      copyKeys(damagedKeys, close);
     } else if (!Progress.isLossless(replication.getProgress()) || partitions.isEmpty()) {
       applyInboxes(close);
     } else if (allowsIncomplete) {
@@ -72,6 +72,15 @@ final class PartitionFinisher {
           "the primary was fenced, but its keys have not been compared with the standby's: repeat"
               + " the command without --primary-lost once it is back, or add --allow-incomplete");
     }
+  }
+
+  private void copyKeys(Set<String> damagedKeys, Runnable onCopied) {
+    Runnable apply = () -> applyInboxes(() -> copies.copyOutdatedKeys(onCopied));
+    Runnable copyImports =
+        () ->
+            copies.listImports(
+                () -> repeatStep(copies::copyNextImports, () -> copies.copyMissingKeys(apply)));
+    copies.replaceDamagedKeys(damagedKeys, () -> repeatStep(copies::seedNextPage, copyImports));
   }
 
   /** Runs {@code step} until it reports that it had no work. */

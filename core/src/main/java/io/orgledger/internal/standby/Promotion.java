@@ -15,6 +15,7 @@ import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Standbys;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -43,6 +44,7 @@ public final class Promotion {
   private final Losses losses;
   private final Consumer<Report> onPromoted;
   private boolean isChecking;
+  private @Nullable Set<String> damagedKeys;
   private List<String> repairedKeys = List.of();
 
   /**
@@ -140,7 +142,12 @@ public final class Promotion {
                 logIds,
                 openLogIds -> {
                   if (openLogIds.isEmpty() || Progress.isSeeded(progress)) {
-                    new PromotionCheck(replication, logs, losses).runChecks(logIds, fence);
+                    new PromotionCheck(replication, logs, losses)
+                        .runChecks(
+                            found -> {
+                              damagedKeys = found;
+                              fence.run();
+                            });
                   } else {
                     // The fleet would be down for the whole copy, and its heads could still save
                     // writes.
@@ -235,11 +242,12 @@ public final class Promotion {
       replication.fail(
           "an unfinished promotion without the primary has frozen the cut, so the standby lacks the"
               + " later writes: finish it with --primary-lost. The primary is now fenced, and"
-              + " 'orgledger export' can read those writes there");
+              + " 'orgledger export --allow-replaced' can read those writes there");
       return;
     }
     var finisher = new PartitionFinisher(replication, losses.allowsIncomplete());
     finisher.finishPartitions(
+        damagedKeys,
         () -> {
           repairedKeys = finisher.getRepairedKeys();
           waitForPartitions();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,20 +28,38 @@ final class PromotionCheck {
     this.losses = losses;
   }
 
-  void runChecks(List<Long> logIds, Runnable onPassed) {
-    Runnable next = losses.allowsIncomplete() ? onPassed : () -> checkKeys(onPassed);
+  /** Passes on the keys that are damaged in the standby, which the promotion copies again. */
+  void runChecks(Consumer<Set<String>> onPassed) {
+    new StandbyKeyCheck(replication)
+        .findDamagedKeys(
+            replacedKeys -> {
+              // The history comes last, so that few records are left for the time of the fence.
+              Runnable next = () -> checkHistory(() -> onPassed.accept(replacedKeys));
+              if (losses.allowsIncomplete()) {
+                next.run();
+              } else {
+                checkKeys(replacedKeys, next);
+              }
+            });
+  }
+
+  private void checkHistory(Runnable next) {
     if (losses.discardsHistory()) {
       next.run();
     } else {
-      logs.archiveLogs(
-          logIds,
-          archivedTimes ->
-              ArchiveListing.load(
-                  replication.createPrimaryClient(),
-                  listing ->
-                      new Shipper(replication, ReplicationSettings.ALL_PARTITIONS)
-                          .shipClosed(() -> checkIntervals(listing, archivedTimes, next))));
+      logs.listLogs(logIds -> checkLogs(logIds, next));
     }
+  }
+
+  private void checkLogs(List<Long> logIds, Runnable next) {
+    logs.archiveLogs(
+        logIds,
+        archivedTimes ->
+            ArchiveListing.load(
+                replication.createPrimaryClient(),
+                listing ->
+                    new Shipper(replication, ReplicationSettings.ALL_PARTITIONS)
+                        .shipClosed(() -> checkIntervals(listing, archivedTimes, next))));
   }
 
   /** The closed time stands still while a log has no holder, so this does not wait for it. */
@@ -64,7 +83,7 @@ final class PromotionCheck {
         onPassed);
   }
 
-  private void checkKeys(Runnable onPassed) {
+  private void checkKeys(Set<String> replacedKeys, Runnable onPassed) {
     Set<String> damagedKeys = new TreeSet<>();
     new KeyComparison(replication)
         .compareKeys(
@@ -80,15 +99,19 @@ final class PromotionCheck {
               }
               readNext.run();
             },
-            () -> checkMissingKeys(damagedKeys, onPassed));
+            () -> checkMissingKeys(damagedKeys, replacedKeys, onPassed));
   }
 
-  private void checkMissingKeys(Set<String> damagedKeys, Runnable onPassed) {
+  private void checkMissingKeys(
+      Set<String> damagedKeys, Set<String> replacedKeys, Runnable onPassed) {
     CopyRequest.listRequests(
         replication.createStandbyClient(),
         StandbyNames.MISSING_PREFIX,
         requests -> {
-          requests.forEach(request -> damagedKeys.add(request.key()));
+          requests.stream()
+              .map(CopyRequest::key)
+              .filter(key -> replication.settings.containsKey(key) && !replacedKeys.contains(key))
+              .forEach(damagedKeys::add);
           if (damagedKeys.isEmpty()) {
             onPassed.run();
           } else {

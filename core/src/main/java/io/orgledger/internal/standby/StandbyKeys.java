@@ -51,23 +51,28 @@ final class StandbyKeys {
    * @param onEnded runs once, also if no round can be opened, and never with a conflict
    */
   void updateKey(String key, Consumer<KeyRound> onOpened, Consumer<KeyRound.Outcome> onEnded) {
-    startTask(key, /* conflictCount= */ 0, onOpened, onEnded);
+    startTask(key, /* replacesDamage= */ false, /* conflictCount= */ 0, onOpened, onEnded);
   }
 
-  /** Like {@link #updateKey}, with a round that has just read the head and has written no page. */
+  /**
+   * Like {@link #updateKey}, for a copy: the round has just read the head and has written no page.
+   * It opens a damaged head as an empty state.
+   */
   void updateKeyInNewRound(
       String key, Consumer<KeyRound> onOpened, Consumer<KeyRound.Outcome> onEnded) {
     KeyRound merging = roundsByKey.get(key);
     if (merging == null) {
-      updateKey(key, onOpened, onEnded);
+      startTask(key, /* replacesDamage= */ true, /* conflictCount= */ 0, onOpened, onEnded);
     } else {
       merging.resume(
-          () -> merging.end(new KeyRound.Saved()), outcome -> updateKey(key, onOpened, onEnded));
+          () -> merging.end(new KeyRound.Saved()),
+          outcome -> updateKeyInNewRound(key, onOpened, onEnded));
     }
   }
 
   private void startTask(
       String key,
+      boolean replacesDamage,
       int conflictCount,
       Consumer<KeyRound> onOpened,
       Consumer<KeyRound.Outcome> onEnded) {
@@ -77,7 +82,7 @@ final class StandbyKeys {
           if (outcome instanceof KeyRound.Conflict) {
             scheduler.schedule(
                 CONFLICT_BACKOFF_NANOS.sampleDelay(conflictCount, scheduler.getRandom()),
-                () -> startTask(key, conflictCount + 1, onOpened, onEnded));
+                () -> startTask(key, replacesDamage, conflictCount + 1, onOpened, onEnded));
           } else {
             onEnded.accept(outcome);
           }
@@ -89,7 +94,7 @@ final class StandbyKeys {
     }
     var round = new KeyRound(replication, store, states, key, () -> roundsByKey.remove(key));
     roundsByKey.put(key, round);
-    round.open(() -> onOpened.accept(round), retryConflict);
+    round.open(replacesDamage, () -> onOpened.accept(round), retryConflict);
   }
 
   private Uploader.LogConfirmation getConfirmation(String key, long round) {

@@ -3,6 +3,8 @@ package io.orgledger.testkit.simulation.cluster;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.EngineSettings;
+import io.orgledger.internal.fsck.BucketChecker;
+import io.orgledger.internal.fsck.Finding;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.history.HistorySettings;
@@ -154,6 +156,35 @@ final class StandbyScenario {
     String name = HistoryNames.getManifestName(HistoryNames.getPartition(key));
     return ObjectFormat.HISTORY_MANIFEST.decode(
         name, standby.getObjects().get(name).body(), HistoryManifest.parser());
+  }
+
+  /** Returns the names of the standby's objects that fsck reports as damaged. */
+  List<String> listDamagedNames() {
+    SimulatedProcess process = startProcess();
+    List<Finding> findings = new ArrayList<>();
+    boolean[] isDone = {false};
+    var checker =
+        new BucketChecker(
+            process,
+            standby.createClient(process),
+            8,
+            64 << 20,
+            /* collects= */ false,
+            findings::add);
+    process.execute(() -> checker.start(() -> isDone[0] = true));
+    world.waitUntil(() -> isDone[0], TIMEOUT);
+    return findings.stream()
+        .filter(finding -> finding.kind().isDamage())
+        .map(Finding::objectName)
+        .distinct()
+        .toList();
+  }
+
+  /** Changes a byte of the standby's first object that matches, and returns its name. */
+  String damageStandbyObject(Predicate<String> filter) {
+    String name = standby.getObjects().keySet().stream().filter(filter).findFirst().orElseThrow();
+    standby.getObjects().put(name, changeByte(standby.getObjects().get(name)));
+    return name;
   }
 
   private SimulatedProcess startProcess() {

@@ -20,6 +20,7 @@ import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.cluster.StandbyScenario.RunningReplicator;
 import io.orgledger.testkit.simulation.ledger.StoreInspector;
+import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,11 +121,12 @@ class VerifiedPromotionScenarioTest {
 
   @Test
   void appliesInboxWithoutArchiveAndPrimary() {
+    shipWrites(SHORT_APPLY_INTERVAL);
     deleteManifest("", /* applyInterval= */ Duration.ofHours(1));
 
     scenario.expectPromotion(/* hasPrimary= */ false, WITHOUT_HISTORY);
 
-    assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(4);
+    assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(7);
   }
 
   @Test
@@ -176,6 +178,50 @@ class VerifiedPromotionScenarioTest {
     scenario.standby.getObjects().remove(HEAD_NAME);
 
     assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+  }
+
+  @Test
+  void replacesKeyWhosePageIsDamagedInStandby() {
+    for (int index = 0; index < 8; index++) {
+      primary.saveWrite(
+          scenario.holder,
+          primary.cluster.createWrite(
+              KEY, Action.Kind.PUT, index, 30_000, /* timestamped= */ true));
+    }
+    RunningReplicator running = scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    primary.saveWrites(scenario.holder, 1);
+    world.runFor(SHIPPING_TIME);
+    running.process().crash();
+    String pageName =
+        scenario.damageStandbyObject(name -> name.startsWith(ObjectNames.getPagePrefix(KEY)));
+    assertThat(scenario.listDamagedNames()).containsExactly(pageName);
+
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+  }
+
+  @Test
+  void replacesKeyWhoseHeadIsDamagedInStandby() {
+    saveUnshippedWrites();
+    scenario.damageStandbyObject(HEAD_NAME::equals);
+
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+  }
+
+  @Test
+  void reportsDamagedInboxInFsckAndBeforeFence() throws CorruptObjectException {
+    shipWrites(/* applyInterval= */ Duration.ofHours(1));
+    assertThat(scenario.listDamagedNames()).isEmpty();
+    String fileName =
+        scenario.damageStandbyObject(
+            name ->
+                name.startsWith(StandbyNames.PREFIX + "history/") && !name.endsWith("manifest"));
+
+    assertThat(scenario.listDamagedNames()).containsExactly(fileName);
+    assertRefusedBeforeFence("of the inbox");
+
+    assertLosslessWithoutHistory();
+    scenario.damageStandbyObject(StandbyNames.PROGRESS::equals);
+    assertThat(scenario.listDamagedNames()).containsExactly(StandbyNames.PROGRESS);
   }
 
   @Test
@@ -260,12 +306,17 @@ class VerifiedPromotionScenarioTest {
   }
 
   private void deleteManifest(String prefix, Duration applyInterval) {
+    shipWrites(applyInterval);
+    scenario.standby.getObjects().remove(prefix + MANIFEST_NAME);
+    assertThat(scenario.listDamagedNames()).containsExactly(prefix + MANIFEST_NAME);
+  }
+
+  private void shipWrites(Duration applyInterval) {
     RunningReplicator running = scenario.startReplicator(applyInterval);
     primary.saveWrites(scenario.holder, 3);
     world.runFor(SHIPPING_TIME);
     running.process().crash();
     world.runFor(Duration.ofSeconds(1));
-    scenario.standby.getObjects().remove(prefix + MANIFEST_NAME);
   }
 
   private void assertRefusedBeforeFence(String reason) {
@@ -289,6 +340,7 @@ class VerifiedPromotionScenarioTest {
     assertThat(scenario.readStandbyVersion(KEY))
         .as("rule 56: the standby's version")
         .isEqualTo(primary.audit.getSavedVersion(KEY));
+    assertThat(scenario.listDamagedNames()).as("rule 56: the damaged objects").isEmpty();
   }
 
   private static boolean hasRecords(String name) {
