@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
+import io.orgledger.api.OwnershipListener;
 import io.orgledger.api.Replica;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.RequestType;
@@ -268,6 +269,28 @@ class StandbyCommandsTest {
     expectJson(0, standby.runCommand("promote", "--json", "--primary-lost"));
 
     assertThat(successorAtStop.get()).isTrue();
+  }
+
+  @Test
+  void reportsTheKeysOfAReplacedReplicaAsLost() throws Exception {
+    seedStandby();
+    var lostKey = new CompletableFuture<String>();
+    OwnershipListener listener =
+        new OwnershipListener() {
+          @Override
+          public void onKeyAcquired(String key, long round) {}
+
+          @Override
+          public void onKeyLost(String key, long round) {
+            lostKey.complete(key);
+          }
+        };
+    primary.startReplica(provider, Replica.newBuilder().addOwnershipListener(listener));
+    assertThat(primary.postEvent("acme", "first", 1, timestamp)).isEqualTo("saved");
+
+    expectJson(0, standby.runCommand("promote", "--json", "--primary-lost"));
+
+    assertThat(lostKey).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("acme");
   }
 
   @Test

@@ -3,12 +3,15 @@ package io.orgledger.cli;
 import static io.orgledger.cli.TestDeployment.expectJson;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.StoreWriter.ImportStatus;
+import io.orgledger.internal.base.Text;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -118,6 +122,38 @@ class VacantKeyImportTest {
       }
 
       assertThat(holder.query("live", Usage.READ, Empty.INSTANCE).join().round()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void sealsNoSecondaryLogOfARunningReplica() throws Exception {
+    try (InMemoryCluster cluster = InMemoryCluster.start(Ledger.newApplication(), 0)) {
+      Replica holder =
+          cluster.addReplica(
+              builder -> builder.addApplication(Ledger.newApplication()).setEngineCount(2));
+      String key =
+          IntStream.iterate(0, index -> index + 1)
+              .mapToObj(index -> "late-" + index)
+              .filter(name -> LogIds.selectEngine(Text.computeHash(name), 2) == 1)
+              .findFirst()
+              .orElseThrow();
+      holder
+          .submit(
+              Usage.newWrite(key, "e", UsageEvent.of("m", 1, OUTSIDE_WINDOW)),
+              Duration.ofSeconds(10))
+          .join();
+      // The delay lets the commits of the replica's start end.
+      var status =
+          CompletableFuture.supplyAsync(
+              () -> cluster.getStoreWriter().importKey(key, content -> content.add("n", 1)).join(),
+              CompletableFuture.delayedExecutor(2, SECONDS));
+      while (!status.isDone()) {
+        holder.query(key, Usage.READ, Empty.INSTANCE).join();
+        Thread.sleep(100);
+      }
+
+      assertThatThrownBy(status::join).hasMessageContaining("keeps receiving requests");
+      assertThat(holder.query(key, Usage.READ, Empty.INSTANCE).join().round()).isEqualTo(1);
     }
   }
 }

@@ -13,6 +13,6 @@ public interface OwnershipListener {
   /** The replica has become the holder of {@code key} for {@code round}. */
   void onKeyAcquired(String key, long round);
 
-  /** The replica has released {@code key}, or was fenced. */
+  /** The replica has released {@code key}, was fenced, or has stopped. */
   void onKeyLost(String key, long round);
 }

@@ -15,9 +15,11 @@ import io.orgledger.internal.head.EndedRound;
 import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredKeyLoader.Loaded;
 import io.orgledger.internal.head.VacantState;
+import io.orgledger.internal.log.ExternalSealer;
 import io.orgledger.internal.log.RootRegister;
 import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.page.StoredRequest;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.standby.CopyRequest;
@@ -64,7 +66,9 @@ final class KeyImport {
   private final ImportedState.Content content;
   private final @Nullable RestoreMarker restoreMarker;
 
-  /** The root of the holder's log when the wait for the end of its round began. */
+  /**
+   * The roots of the key's log and its primary log when the wait for the end of its round began.
+   */
   private @Nullable String awaitedRootEtag;
 
   private long waitDeadlineNanos;
@@ -200,13 +204,27 @@ final class KeyImport {
   }
 
   /**
-   * A seal interrupts all keys of a replica, so only a log that makes no commit after a liveness
-   * challenge gets one.
+   * A seal interrupts all keys of a replica, so it needs a replica that makes no commit after a
+   * liveness challenge. Only a replica's primary log answers that.
    */
   private void waitForRoundEnd(StoredRoot root) {
+    long logId = root.root().getLogId();
+    if (LogIds.isPrimary(logId)) {
+      waitForRoundEnd(root, root);
+    } else {
+      new ExternalSealer(operation.session.client, "import")
+          .readRoot(
+              LogIds.getPrimaryId(logId),
+              primaryRoot -> waitForRoundEnd(root, primaryRoot),
+              operation::failAsCorrupt);
+    }
+  }
+
+  private void waitForRoundEnd(StoredRoot root, StoredRoot primaryRoot) {
+    String rootEtag = root.etag() + " " + primaryRoot.etag();
     long nowNanos = operation.scheduler.getNanos();
     if (awaitedRootEtag == null) {
-      awaitedRootEtag = Objects.requireNonNull(root.etag());
+      awaitedRootEtag = rootEtag;
       operation.session.challenges.issueChallenge(
           () -> {
             waitDeadlineNanos = operation.scheduler.getNanos() + HOLDER_TIMEOUT_NANOS;
@@ -214,7 +232,7 @@ final class KeyImport {
           });
     } else if (nowNanos - waitDeadlineNanos < 0) {
       operation.scheduler.schedule(POLL_INTERVAL_NANOS, this::loadKey);
-    } else if (sealAttempted || !awaitedRootEtag.equals(root.etag())) {
+    } else if (sealAttempted || !awaitedRootEtag.equals(rootEtag)) {
       operation.failAsTimeout(
           "it has no saved write, but keeps receiving requests; stop them",
           /* limitedToKey= */ false);

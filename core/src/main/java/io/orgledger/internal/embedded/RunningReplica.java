@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.OrgledgerException.Reason;
-import io.orgledger.api.OwnershipListener;
 import io.orgledger.api.Replica;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreReader;
@@ -84,6 +83,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
 
   private final ReplicaSettings settings;
   private final Executor callbackExecutor;
+  private final OwnershipNotifier ownership;
   private final EventLoop loop;
   private final StoreWorker storeWorker;
   private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
@@ -96,10 +96,6 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   private volatile boolean draining;
   private final AtomicBoolean hasFailed = new AtomicBoolean();
 
-  // Confined to the protocol thread.
-
-  private CompletableFuture<?> lastNotification = CompletableFuture.completedFuture(null);
-
   /** Opens the adapters, which blocks. */
   RunningReplica(
       ReplicaSettings settings,
@@ -111,6 +107,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
     this.settings = settings;
     metrics = new Metrics(settings.tracer());
     this.callbackExecutor = callbackExecutor;
+    ownership = new OwnershipNotifier(settings.ownershipListeners(), callbackExecutor);
     loop = environment.createLoop(this::failOnException);
     loops.add(loop);
     InvocationInterceptor interceptor;
@@ -437,13 +434,13 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
 
   @Override
   public void onKeyAcquired(String key, long round) {
-    notifyListeners(listener -> listener.onKeyAcquired(key, round));
+    ownership.reportAcquired(key, round);
   }
 
   @Override
   public void onKeyLost(String key, long round) {
     engines.forEach(running -> running.getQuarantine().passTrials(key));
-    notifyListeners(listener -> listener.onKeyLost(key, round));
+    ownership.reportLost(key, round);
   }
 
   /** The engine is not ready while it is fenced or cut off, and has no event for that. */
@@ -469,14 +466,6 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
     }
     engineUnreadyReason = engine.findUnreadyReason();
     loop.schedule(READINESS_POLL_INTERVAL.toNanos(), this::pollReadiness);
-  }
-
-  private void notifyListeners(Consumer<OwnershipListener> notification) {
-    for (OwnershipListener listener : settings.ownershipListeners()) {
-      lastNotification =
-          lastNotification.thenRunAsync(
-              () -> Callbacks.run(() -> notification.accept(listener)), callbackExecutor);
-    }
   }
 
   private void failOnException(Throwable error) {
@@ -511,6 +500,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   private void stop(OrgledgerException cause) {
     engines.forEach(running -> running.stop(cause));
     storeWorker.stop(cause);
+    ownership.stop();
 
     stopped.complete(null);
     started.completeExceptionally(cause);

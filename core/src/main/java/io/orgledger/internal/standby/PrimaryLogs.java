@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Inspects and ends the logs of a primary. */
 final class PrimaryLogs {
@@ -59,13 +58,8 @@ final class PrimaryLogs {
                     .toList()));
   }
 
-  /** Passes on those of {@code logIds} that can still save a write. */
-  void findOpenLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
-    findLogs(logIds, root -> root.getState() == LogState.LOG_STATE_OPEN, callback);
-  }
-
-  /** Passes on those of {@code logIds} whose root matches {@code filter}. */
-  void findLogs(List<Long> logIds, Predicate<Root> filter, Consumer<Set<Long>> callback) {
+  /** Passes on those of {@code logIds} that can still save a write, or let a head save one. */
+  void findWritableLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
     Set<Long> matchingLogIds = new HashSet<>();
     runForEach(
         logIds,
@@ -73,7 +67,8 @@ final class PrimaryLogs {
             sealer.readRoot(
                 logId,
                 stored -> {
-                  if (filter.test(stored.root())) {
+                  if (stored.root().getState() == LogState.LOG_STATE_OPEN
+                      || stored.root().getAllowsHeadWrites()) {
                     matchingLogIds.add(logId);
                   }
                   onRead.run();

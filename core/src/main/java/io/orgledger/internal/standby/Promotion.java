@@ -138,10 +138,10 @@ public final class Promotion {
     isChecking = true;
     logs.listLogs(
         logIds ->
-            logs.findOpenLogs(
+            logs.findWritableLogs(
                 logIds,
-                openLogIds -> {
-                  if (openLogIds.isEmpty() || Progress.isSeeded(progress)) {
+                writableLogIds -> {
+                  if (writableLogIds.isEmpty() || Progress.isSeeded(progress)) {
                     new PromotionCheck(replication, logs, losses)
                         .runChecks(
                             found -> {
@@ -149,13 +149,20 @@ public final class Promotion {
                               fence.run();
                             });
                   } else {
-                    // The fleet would be down for the whole copy, and its heads could still save
-                    // writes.
-                    replication.fail(
-                        "the standby has not had a copy of all keys yet: wait until 'orgledger replicate' reports"
-                            + " 'following', or drain the primary's replicas");
+                    refuseUnseededStandby(logs, logIds);
                   }
                 }));
+  }
+
+  /** The fleet would be down for the whole copy, and its heads could still save writes. */
+  private void refuseUnseededStandby(PrimaryLogs logs, List<Long> logIds) {
+    // A sealed log without an end marker would keep the replicator from ever following.
+    logs.archiveLogs(
+        logIds,
+        archivedTimes ->
+            replication.fail(
+                "the standby has not had a copy of all keys yet: run a replica of the primary until"
+                    + " 'orgledger replicate' reports 'following', or drain its replicas"));
   }
 
   /** This CAS and that of a detachment exclude each other. */

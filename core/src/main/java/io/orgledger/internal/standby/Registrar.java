@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.orgledger.internal.history.ArchiveListing;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
-import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
@@ -146,9 +145,8 @@ public final class Registrar {
    * one after a sealed log with a permit, until all its keys have moved and it is retired.
    */
   private void checkAcknowledgements(ArchiveListing listing, Runnable onDone) {
-    logs.findLogs(
+    logs.findWritableLogs(
         listing.listUnacknowledgedLogs(standby.getClusterId()),
-        root -> root.getState() == LogState.LOG_STATE_OPEN || root.getAllowsHeadWrites(),
         awaitedLogIds -> {
           if (!awaitedLogIds.isEmpty()) {
             reportWait(awaitedLogIds);

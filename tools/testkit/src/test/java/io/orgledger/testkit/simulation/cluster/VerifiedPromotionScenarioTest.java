@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.log.ExternalSealer;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.standby.PrimaryProbe;
 import io.orgledger.internal.standby.Promotion.Losses;
 import io.orgledger.internal.standby.Promotion.Report;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A promotion with the primary loses nothing, or fails; if it can, before the fence. */
@@ -243,6 +247,21 @@ class VerifiedPromotionScenarioTest {
     Report report = scenario.expectPromotion(/* hasPrimary= */ false, Losses.NONE);
     assertThat(report.origin().getIsLossy()).isTrue();
     assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(2);
+  }
+
+  @Test
+  void refusesUnseededStandbyWhileSealedLogPermitsHeadWrites() {
+    long logId = scenario.holder.getLogId();
+    world.waitUntil(() -> primary.audit.getRoot(logId).getAllowsHeadWrites(), TIMEOUT);
+    scenario.holder.getProcess().crash();
+    SimulatedProcess sealer = world.startProcess("sealer");
+    var store = new StoreClient(sealer.getStore(), sealer, () -> true);
+    sealer.execute(
+        () -> new ExternalSealer(store, "test").sealLog(logId, () -> {}, Assertions::fail));
+    primary.waitForLogState(logId, LogState.LOG_STATE_SEALED);
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE))
+        .contains("has not had a copy of all keys", "was not fenced");
   }
 
   /** Such a log was trimmed below feature level 3. */

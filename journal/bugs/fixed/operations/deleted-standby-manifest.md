@@ -1,0 +1,13 @@
+# A deleted manifest of a standby lost writes or changes silently
+
+Found by an independent tester, a model.
+
+**Symptom.** `lossless true` had 2 of 200 events, or the promoted cluster's feed 1 of 201 changes. `fsck` reported neither that nor any other damage under `standby/`.
+
+**Cause.** An absent manifest was read as an empty partition.
+
+**Fix.** A manifest that ends before the time in `standby/progress` is damage, for `replicate`, `promote` and `fsck`. The progress has each inbox's end time for that. `fsck` also reads the inbox and the progress.
+
+**Cost.** Such a standby must be replaced, or promoted with `--discard-history`.
+
+**Test.** `VerifiedPromotionScenarioTest.refusesDeletedInboxManifestBeforeFence`, `refusesDeletedArchiveManifestBeforeFence`, `reportsDeletedInboxManifestWithLostPrimary` and `reportsDamagedInboxInFsckAndBeforeFence`
