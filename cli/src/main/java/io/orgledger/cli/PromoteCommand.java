@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orgledger.internal.bucket.StandbyPromotion;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.standby.Promotion;
+import io.orgledger.internal.standby.PromotionLosses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -76,7 +77,7 @@ final class PromoteCommand implements Callable<Integer> {
         new StandbyPromotion.Options(
             share.createSettings(/* applyInterval= */ Duration.ZERO),
             isPrimaryLost ? null : primaryTimeout,
-            new Promotion.Losses(allowsIncomplete, discardsHistory));
+            new PromotionLosses(allowsIncomplete, discardsHistory));
     Promotion.Report report = StandbyPromotion.promoteStandby(store.getLocation(), options);
     StandbyOrigin origin = report.origin();
     ObjectNode document =

@@ -7,6 +7,7 @@ import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.standby.PrimaryProbe;
 import io.orgledger.internal.standby.Promotion;
+import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.ReplicationSettings;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Standbys;
@@ -24,7 +25,7 @@ public final class StandbyPromotion {
    *     fails; null if the primary is lost, and gets no request
    */
   public record Options(
-      ReplicationSettings settings, @Nullable Duration primaryTimeout, Promotion.Losses losses) {}
+      ReplicationSettings settings, @Nullable Duration primaryTimeout, PromotionLosses losses) {}
 
   private StandbyPromotion() {}
 

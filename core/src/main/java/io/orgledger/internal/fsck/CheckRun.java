@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.standby.InboxStore;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class CheckRun {
   final Scheduler scheduler;
   final StoreClient store;
-  final ObjectStore objects;
 
   private final UnreadableObjects unreadableObjects;
   private final boolean collects;
@@ -45,11 +45,15 @@ final class CheckRun {
     unreadableObjects =
         new UnreadableObjects(
             objects, scheduler, (name, reason) -> report(Finding.Kind.UNREADABLE, name, reason));
-    this.objects = unreadableObjects;
     store = new StoreClient(unreadableObjects, scheduler, () -> true);
 
     this.collects = collects;
     this.onFinding = onFinding;
+  }
+
+  /** Returns a client like {@link #store} for a standby's inbox. */
+  StoreClient createInboxClient() {
+    return new StoreClient(new InboxStore(unreadableObjects), scheduler, () -> true);
   }
 
   void setNoProgressHandler(Consumer<IOException> handler) {

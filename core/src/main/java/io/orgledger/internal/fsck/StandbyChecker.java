@@ -3,11 +3,9 @@ package io.orgledger.internal.fsck;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.proto.StandbyProgress;
-import io.orgledger.internal.standby.InboxStore;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
-import io.orgledger.internal.store.StoreClient;
 
 /** Checks a standby's progress, the manifests that it describes, and the inbox. */
 final class StandbyChecker {
@@ -80,7 +78,6 @@ final class StandbyChecker {
   }
 
   private void checkInbox(Runnable onDone) {
-    var inbox = new StoreClient(new InboxStore(run.objects), run.scheduler, () -> true);
-    new HistoryChecker(run, inbox, StandbyNames.PREFIX).checkAll(onDone);
+    new HistoryChecker(run, run.createInboxClient(), StandbyNames.PREFIX).checkAll(onDone);
   }
 }

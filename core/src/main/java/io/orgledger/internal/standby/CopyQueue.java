@@ -216,7 +216,7 @@ final class CopyQueue {
           requests.stream()
               .map(CopyRequest::key)
               .filter(key -> !failedKeys.contains(key))
-              .limit(Promotion.MAX_NAMED_KEY_COUNT - repairedKeys.size())
+              .limit(PromotionLosses.MAX_NAMED_KEY_COUNT - repairedKeys.size())
               .forEach(repairedKeys::add);
           // The request for a key that was damaged can name a version that never existed.
           List<CopyRequest> obsolete =

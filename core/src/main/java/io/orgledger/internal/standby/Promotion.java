@@ -3,7 +3,6 @@ package io.orgledger.internal.standby;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.base.Text;
 import io.orgledger.internal.history.ArchiveListing;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
@@ -37,25 +36,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Promotion {
   private static final long FINAL_POLL_NANOS = MILLISECONDS.toNanos(250);
-  static final int MAX_NAMED_KEY_COUNT = 20;
 
   private final Replication replication;
   private final ClusterLink standby;
-  private final Losses losses;
+  private final PromotionLosses losses;
   private final Consumer<Report> onPromoted;
   private boolean isChecking;
   private @Nullable Set<String> damagedKeys;
   private List<String> repairedKeys = List.of();
-
-  /**
-   * What a promotion may give up, besides the writes after the cut of a lost primary.
-   *
-   * @param allowsIncomplete whether keys may lack writes before the cut
-   * @param discardsHistory whether the cluster starts with an empty history
-   */
-  public record Losses(boolean allowsIncomplete, boolean discardsHistory) {
-    public static final Losses NONE = new Losses(false, false);
-  }
 
   /**
    * The outcome of a promotion.
@@ -83,7 +71,7 @@ public final class Promotion {
       ObjectStore standby,
       ClusterLink standbyLink,
       ReplicationSettings settings,
-      Losses losses,
+      PromotionLosses losses,
       Consumer<Report> onPromoted,
       Consumer<String> onFailure) {
     replication =
@@ -277,7 +265,7 @@ public final class Promotion {
     if (!incompleteKeys.isEmpty()
         && !losses.allowsIncomplete()
         && Standbys.isStandby(replication.getStandbyCluster())) {
-      replication.fail(describeIncompleteKeys(incompleteKeys));
+      replication.fail(PromotionLosses.describeIncompleteKeys(incompleteKeys));
       return;
     }
     new IncompleteKeys(replication)
@@ -303,12 +291,6 @@ public final class Promotion {
                   progress.getHistoryStartTime() != 0,
                   repairedKeys));
         });
-  }
-
-  static String describeIncompleteKeys(List<String> keys) {
-    return "%d keys may lack writes before the cut, since they are damaged or were imported shortly before it: %s; add --allow-incomplete to promote without those writes"
-        .formatted(
-            keys.size(), keys.stream().limit(MAX_NAMED_KEY_COUNT).map(Text::escapeForLog).toList());
   }
 
   private static ClusterRecord markPromoted(

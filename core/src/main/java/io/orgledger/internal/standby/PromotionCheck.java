@@ -20,9 +20,9 @@ final class PromotionCheck {
 
   private final Replication replication;
   private final PrimaryLogs logs;
-  private final Promotion.Losses losses;
+  private final PromotionLosses losses;
 
-  PromotionCheck(Replication replication, PrimaryLogs logs, Promotion.Losses losses) {
+  PromotionCheck(Replication replication, PrimaryLogs logs, PromotionLosses losses) {
     this.replication = replication;
     this.logs = logs;
     this.losses = losses;
@@ -115,7 +115,7 @@ final class PromotionCheck {
           if (damagedKeys.isEmpty()) {
             onPassed.run();
           } else {
-            replication.fail(Promotion.describeIncompleteKeys(List.copyOf(damagedKeys)));
+            replication.fail(PromotionLosses.describeIncompleteKeys(List.copyOf(damagedKeys)));
           }
         });
   }

@@ -8,6 +8,7 @@ import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.standby.Promotion;
+import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.ReplicationSettings;
 import io.orgledger.internal.standby.Replicator;
 import io.orgledger.internal.store.FeatureLevel;
@@ -151,7 +152,7 @@ final class StandbyFaults {
             store.createClient(process),
             STANDBY_LINK,
             settings,
-            new Promotion.Losses(/* allowsIncomplete= */ !hasPrimary, /* discardsHistory= */ false),
+            new PromotionLosses(/* allowsIncomplete= */ !hasPrimary, /* discardsHistory= */ false),
             report -> {
               exitProcess(process);
               onPromoted.accept(report);

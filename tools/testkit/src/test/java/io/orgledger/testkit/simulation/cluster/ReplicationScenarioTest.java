@@ -19,6 +19,7 @@ import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.Promotion;
+import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.ReplicationSettings;
 import io.orgledger.internal.standby.Replicator;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -349,7 +350,7 @@ class ReplicationScenarioTest {
             standby.createClient(process),
             STANDBY_LINK,
             settings,
-            Promotion.Losses.NONE,
+            PromotionLosses.NONE,
             reports::add,
             Assertions::fail);
     process.execute(promotion::start);

@@ -14,6 +14,7 @@ import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.Promotion;
+import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.ReplicationSettings;
 import io.orgledger.internal.standby.Replicator;
 import io.orgledger.internal.store.CorruptObjectException;
@@ -107,7 +108,7 @@ final class StandbyScenario {
     return new RunningReplicator(process, replicator);
   }
 
-  Attempt startPromotion(boolean hasPrimary, Promotion.Losses losses) {
+  Attempt startPromotion(boolean hasPrimary, PromotionLosses losses) {
     SimulatedProcess process = startProcess();
     var attempt = new Attempt(process, new ArrayList<>(), new ArrayList<>());
     var promotion =
@@ -124,19 +125,19 @@ final class StandbyScenario {
     return attempt;
   }
 
-  Promotion.Report expectPromotion(boolean hasPrimary, Promotion.Losses losses) {
+  Promotion.Report expectPromotion(boolean hasPrimary, PromotionLosses losses) {
     Attempt attempt = runPromotion(hasPrimary, losses);
     Assertions.assertEquals(List.of(), attempt.failures(), "rule 56: the promotion's failures");
     return attempt.reports().get(0);
   }
 
-  String expectFailure(boolean hasPrimary, Promotion.Losses losses) {
+  String expectFailure(boolean hasPrimary, PromotionLosses losses) {
     Attempt attempt = runPromotion(hasPrimary, losses);
     Assertions.assertEquals(List.of(), attempt.reports(), "rule 56: the promotion's reports");
     return attempt.failures().get(0);
   }
 
-  private Attempt runPromotion(boolean hasPrimary, Promotion.Losses losses) {
+  private Attempt runPromotion(boolean hasPrimary, PromotionLosses losses) {
     Attempt attempt = startPromotion(hasPrimary, losses);
     world.waitUntil(() -> !attempt.reports().isEmpty() || !attempt.failures().isEmpty(), TIMEOUT);
     return attempt;

@@ -12,8 +12,8 @@ import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.standby.PrimaryProbe;
-import io.orgledger.internal.standby.Promotion.Losses;
 import io.orgledger.internal.standby.Promotion.Report;
+import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
@@ -33,8 +33,8 @@ import org.junit.jupiter.api.Test;
 
 /** A promotion with the primary loses nothing, or fails; if it can, before the fence. */
 class VerifiedPromotionScenarioTest {
-  private static final Losses WITHOUT_HISTORY =
-      new Losses(/* allowsIncomplete= */ false, /* discardsHistory= */ true);
+  private static final PromotionLosses WITHOUT_HISTORY =
+      new PromotionLosses(/* allowsIncomplete= */ false, /* discardsHistory= */ true);
   private static final Duration SHORT_APPLY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SHIPPING_TIME = Duration.ofSeconds(20);
   private static final String MANIFEST_NAME =
@@ -60,7 +60,7 @@ class VerifiedPromotionScenarioTest {
     primary.saveWrites(scenario.holder, 1);
     scenario.isDamaged = name -> hasRecords(name) && scenario.getPrimaryRecord().hasSuccessor();
 
-    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE))
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
         .contains("--discard-history")
         .doesNotContain("was not fenced");
 
@@ -111,14 +111,14 @@ class VerifiedPromotionScenarioTest {
   void reportsDeletedInboxManifestWithLostPrimary() {
     deleteManifest(StandbyNames.PREFIX, /* applyInterval= */ Duration.ofHours(1));
 
-    assertThat(scenario.expectFailure(/* hasPrimary= */ false, Losses.NONE))
+    assertThat(scenario.expectFailure(/* hasPrimary= */ false, PromotionLosses.NONE))
         .contains("--discard-history");
     assertThat(scenario.expectFailure(/* hasPrimary= */ false, WITHOUT_HISTORY))
         .contains("lack the writes after", "--allow-incomplete");
     Report report =
         scenario.expectPromotion(
             /* hasPrimary= */ false,
-            new Losses(/* allowsIncomplete= */ true, /* discardsHistory= */ true));
+            new PromotionLosses(/* allowsIncomplete= */ true, /* discardsHistory= */ true));
 
     assertThat(report.origin().getIsLossy()).isTrue();
   }
@@ -147,10 +147,10 @@ class VerifiedPromotionScenarioTest {
     scenario.isDamaged =
         name -> name.equals(HEAD_NAME) && scenario.getPrimaryRecord().hasSuccessor();
 
-    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE)).contains(KEY);
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE)).contains(KEY);
 
     scenario.isDamaged = name -> false;
-    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
   }
 
   @Test
@@ -169,7 +169,7 @@ class VerifiedPromotionScenarioTest {
         () -> primary.store.getObjects().containsKey(ObjectNames.getHeadName("imported")));
     importer.crash();
 
-    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
 
     assertThat(scenario.readStandbyVersion("imported")).as("rule 56: the version").isEqualTo(1);
   }
@@ -181,7 +181,7 @@ class VerifiedPromotionScenarioTest {
     running.process().crash();
     scenario.standby.getObjects().remove(HEAD_NAME);
 
-    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
   }
 
   @Test
@@ -200,7 +200,7 @@ class VerifiedPromotionScenarioTest {
         scenario.damageStandbyObject(name -> name.startsWith(ObjectNames.getPagePrefix(KEY)));
     assertThat(scenario.listDamagedNames()).containsExactly(pageName);
 
-    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
   }
 
   @Test
@@ -208,7 +208,7 @@ class VerifiedPromotionScenarioTest {
     saveUnshippedWrites();
     scenario.damageStandbyObject(HEAD_NAME::equals);
 
-    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
   }
 
   @Test
@@ -237,14 +237,14 @@ class VerifiedPromotionScenarioTest {
     primary.saveWrites(scenario.holder, 1);
     var headPut = scenario.standby.holdNext(request -> request.isPut(HEAD_NAME));
     SimulatedProcess lossy =
-        scenario.startPromotion(/* hasPrimary= */ false, Losses.NONE).process();
+        scenario.startPromotion(/* hasPrimary= */ false, PromotionLosses.NONE).process();
     world.waitUntil(headPut::isCaptured, TIMEOUT);
     lossy.crash();
 
-    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE))
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
         .contains("--primary-lost");
 
-    Report report = scenario.expectPromotion(/* hasPrimary= */ false, Losses.NONE);
+    Report report = scenario.expectPromotion(/* hasPrimary= */ false, PromotionLosses.NONE);
     assertThat(report.origin().getIsLossy()).isTrue();
     assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(2);
   }
@@ -260,7 +260,7 @@ class VerifiedPromotionScenarioTest {
         () -> new ExternalSealer(store, "test").sealLog(logId, () -> {}, Assertions::fail));
     primary.waitForLogState(logId, LogState.LOG_STATE_SEALED);
 
-    assertThat(scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE))
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
         .contains("has not had a copy of all keys", "was not fenced");
   }
 
@@ -282,7 +282,7 @@ class VerifiedPromotionScenarioTest {
     Set<String> names = primary.store.getObjects().keySet();
     assertThat(names.removeIf(name -> isEndMarker(name, logId))).isTrue();
 
-    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, Losses.NONE));
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
   }
 
   @Test
@@ -339,7 +339,7 @@ class VerifiedPromotionScenarioTest {
   }
 
   private void assertRefusedBeforeFence(String reason) {
-    String failure = scenario.expectFailure(/* hasPrimary= */ true, Losses.NONE);
+    String failure = scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE);
     assertThat(scenario.getPrimaryRecord().hasSuccessor()).as("rule 56: the fence").isFalse();
     assertThat(failure).contains(reason, "The primary was not fenced");
     primary.saveWrites(scenario.holder, 1);
