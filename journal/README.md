@@ -145,6 +145,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [messages](decisions/state/messages.md) | Messages are outbox entries with receipts by sequence number; transfers are opt-in | Current |
 | [history-memory](decisions/state/history-memory.md) | Merges of the history keep parts of blocks, and every step reserves its memory | Current |
 | [standby](decisions/state/standby.md) | A standby cluster follows the history, and a promotion fences the primary | Current; its cost at full scale is open |
+| [verified-promotion](decisions/state/verified-promotion.md) | A promotion infers no loss, checks before its fence, and compares every key after it | Current |
 | [past-reads](decisions/state/past-reads.md) | Past states, events, usage over time and the change feed | Current |
 | [clearing-a-key](decisions/state/clearing-a-key.md) | A clear logs one flag, not a tombstone for each entry | Current |
 | [complete-id-records](decisions/state/complete-id-records.md) | Id records have their round and a submission tag | Current |

@@ -247,6 +247,18 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: operations
 
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
+- [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
+- [`promote --require-primary` finished a lossy promotion](fixed/operations/repeated-promotion-stays-lossy.md)
+- [`lossless true` lacked the organizations of an interrupted import](fixed/operations/lossless-promotion-lacks-import.md)
+- [A failed promotion left neither cluster serving](fixed/operations/failed-promotion-fences-primary.md)
+- [A deleted manifest of a standby lost writes or changes silently](fixed/operations/deleted-standby-manifest.md)
+- [`lossless true` with an organization that was damaged in the standby](fixed/operations/damaged-standby-promotes-as-lossless.md)
+- [A replaced primary ran beside its successor](fixed/operations/replaced-primary-starts-again.md)
+- [`get` and `export` read a replaced primary without an error](fixed/operations/replaced-primary-serves-reads.md)
+- [An export of a standby changed the sum of credit](fixed/operations/export-of-standby-is-no-cut.md)
+- [A standby expired history before it knew the primary's retention](fixed/operations/standby-expires-with-default-retention.md)
+- [An import sealed a healthy replica with several engines](fixed/operations/import-seals-secondary-log.md)
+- [After a promotion, an `OwnershipListener` learned of no lost key](fixed/operations/stopped-replica-reports-no-lost-key.md)
 - [One rejected request before a restore made it repeat invoice numbers](fixed/operations/rejection-before-restore-repeats-numbers.md)
 - [A planned move made every organization skip invoice numbers](fixed/operations/move-skips-numbers-of-all.md)
 - [`init` created a cluster over existing data](fixed/operations/init-over-existing-data.md)
