@@ -1,6 +1,7 @@
 package io.orgledger.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.ChangeRange;
 import io.orgledger.api.Command;
@@ -328,6 +329,18 @@ class RestorationTest {
 
     assertThat(listInvoices()).extracting(Invoice::getTotal).containsExactly(4905L);
     assertThat(collections).hasSize(1);
+  }
+
+  @Test
+  void restoreThatUndoesAJobIsRefusedBelowFeatureLevel4() {
+    cluster.setFeatureLevel(3);
+    sendEvent("first", 1);
+    runCommand(Jobs.PUT, createSetupJob(Instant.now().plus(Duration.ofDays(1))).build());
+    Job job = readSetupJob();
+
+    assertThatThrownBy(() -> restoreVersion(1)).hasMessageContaining("needs feature level 4");
+
+    assertThat(readSetupJob()).isEqualTo(job);
   }
 
   private JobDefinition.Builder createSetupJob(Instant runTime) {

@@ -44,6 +44,8 @@ import java.util.function.BiFunction;
  * is {@code VOID}.
  */
 public final class Invoices {
+  private static final int VOID_ORDER_FEATURE_LEVEL = 4;
+
   /** Delivers the collection of an invoice to the payment provider. */
   public static final Outbox<Webhook, CollectionAnswer> COLLECTION_OUTBOX =
       InvoiceCollection.OUTBOX;
@@ -246,11 +248,10 @@ public final class Invoices {
   }
 
   private static Invoice writeOffInvoice(Transaction transaction, Invoice.Builder invoice) {
-    return putInvoice(
-        transaction,
-        invoice
-            .setStatus(Status.STATUS_VOID)
-            .setLastNumberAtVoid(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER)));
+    if (transaction.getFeatureLevel() >= VOID_ORDER_FEATURE_LEVEL) {
+      invoice.setLastNumberAtVoid(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
+    }
+    return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
   }
 
   private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {

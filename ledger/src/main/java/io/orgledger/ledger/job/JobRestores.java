@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.EntryChange;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.proto.Invoice;
@@ -13,6 +14,7 @@ import io.orgledger.ledger.proto.JobRestore;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.value.Rejections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobRestores {
   static final Codec<JobRestore> CODEC = Codecs.of(JobRestore::parseFrom);
+
+  /** A holder of an earlier release would ignore the records, and could bill a run twice. */
+  private static final int MIN_FEATURE_LEVEL = 4;
 
   private final Transaction transaction;
   private final Map<String, JobRestore.Builder> recordsByJob = new LinkedHashMap<>();
@@ -86,6 +91,12 @@ public final class JobRestores {
           && !invoice.getId().endsWith(InvoicePeriods.PERIOD_SUFFIX)) {
         record.addRemovedPeriodMillis(period.time().toEpochMilli());
       }
+    }
+    if (!recordsByJob.isEmpty() && transaction.getFeatureLevel() < MIN_FEATURE_LEVEL) {
+      throw new RejectedException(
+          Rejections.INVALID_STATUS,
+          "a restore that undoes the creation, edit or cancellation of a job needs feature level %d, got %d: run 'orgledger migrate'"
+              .formatted(MIN_FEATURE_LEVEL, transaction.getFeatureLevel()));
     }
     long nowMillis = transaction.getTime().toEpochMilli();
     recordsByJob.forEach(

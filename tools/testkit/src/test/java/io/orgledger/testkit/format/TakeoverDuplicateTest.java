@@ -8,6 +8,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.ObjectNames;
@@ -33,10 +34,13 @@ class TakeoverDuplicateTest {
   private final Response firstResponse;
   private final SimulatedReplica successor;
 
+  /** Equal ids make the later requests resends of the first ones, as after a forward. */
+  private long submissionId = 1;
+
   TakeoverDuplicateTest() {
     SimulatedReplica holder = bucket.startReplica("holder", MEMORY_BYTES, application);
-    bucket.submitRequest(holder, Messages.encodeWrite(withResult));
-    firstResponse = bucket.submitRequest(holder, Messages.encodeWrite(withoutResult));
+    bucket.submitRequest(holder, encodeWrite(withResult));
+    firstResponse = bucket.submitRequest(holder, encodeWrite(withoutResult));
     holder.getProcess().crash();
     bucket
         .world
@@ -49,13 +53,20 @@ class TakeoverDuplicateTest {
   }
 
   @Test
-  void answersDuplicateOfSavedWrite() {
+  void answersResendOfSavedWrite() {
     List<Response> responses = submitWrites(List.of(withoutResult));
 
     assertThat(responses).hasSize(1);
     assertThat(responses.get(0).getStatus()).isEqualTo(Status.STATUS_DUPLICATE);
     assertThat(responses.get(0).getVersion()).isEqualTo(firstResponse.getVersion());
     assertThat(responses.get(0).getRound()).isEqualTo(firstResponse.getRound());
+  }
+
+  @Test
+  void withholdsRetryOfWriteThatLaterHolderMayHaveUndone() {
+    submissionId++;
+
+    assertThat(submitWrites(List.of(withoutResult))).isEmpty();
   }
 
   @Test
@@ -70,6 +81,10 @@ class TakeoverDuplicateTest {
     assertThat(submitWrites(List.of(unsaved, unsaved, withoutResult))).isEmpty();
   }
 
+  private Request encodeWrite(Write<Long> write) {
+    return Messages.encodeWrite(write).toBuilder().setSubmissionId(submissionId).build();
+  }
+
   private Write<Long> createWrite(String id) {
     return Write.of(KEY, RequestId.of(id), add, 1L);
   }
@@ -79,7 +94,7 @@ class TakeoverDuplicateTest {
     List<Response> responses = new ArrayList<>();
     for (Write<Long> write : writes) {
       GoldenBucket.startRequest(
-          successor, Messages.encodeWrite(write), GoldenBucket.TIMEOUT, responses::add);
+          successor, encodeWrite(write), GoldenBucket.TIMEOUT, responses::add);
     }
     bucket.world.runFor(Duration.ofSeconds(5));
     return responses;
