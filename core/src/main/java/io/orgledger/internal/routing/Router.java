@@ -379,7 +379,7 @@ public final class Router {
     }
   }
 
-  /** A second attempt for a holder that has not read the earlier forwards would only load it. */
+  /** A resend would only wait for the window, where the sweeper would not report a silent peer. */
   private void resendCall(Call call) {
     Member target = membership.getView().findTarget(call.keyHash);
     if (target == null
