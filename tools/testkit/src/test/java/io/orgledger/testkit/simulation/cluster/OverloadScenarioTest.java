@@ -28,11 +28,15 @@ class OverloadScenarioTest {
     fleet.setContention(30);
     Phase overload = fleet.runSteadyLoad(Duration.ofSeconds(2));
     fleet.setContention(NORMAL_CONTENTION);
-    fleet.runSteadyLoad(Duration.ofSeconds(3));
+    Phase firstSecond = fleet.runSteadyLoad(Duration.ofSeconds(1));
+    fleet.runSteadyLoad(Duration.ofSeconds(2));
     Phase recovered = fleet.runSteadyLoad(Duration.ofSeconds(1));
     fleet.finish();
 
     assertThat(overload.writes().getAllWrites().getPercentileMillis(50)).isGreaterThan(500);
+    assertThat(firstSecond.writes().getAllWrites().getPercentileMillis(50))
+        .as("median latency in ms, just after the overload")
+        .isLessThan(600);
     assertThat(recovered.writes().getAllWrites().getPercentileMillis(50))
         .as("median latency in ms, 3 s after the overload")
         .isLessThan(300);
