@@ -11,6 +11,6 @@ The collector deletes a duplicated interval object at its next poll.
 
 **Cost.** For each sweep, one LIST for the key. The keys of one partition share a listing of it, and the GETs of its manifest and catalogs. A damaged manifest keeps the key held, and repeats the sweep every 10 minutes.
 
-**Limits.** The erasure's round is not stored. A duplicate of an unsaved large write of a fenced holder stays if both its version and its time follow the erasure. A standby has no sweeps.
+**Limits.** The erasure's round is not stored. A duplicate of an unsaved large write of a fenced holder stays if both its version and its time follow the erasure. A standby has no sweeps: `ReplicationScenarioTest.sweepsFileThatDuplicatedPutStoresInStandby` is an expected failure. No fix was tried; it needs a stored schedule, since a standby has no holders.
 
 **Tests.** `ArchiveScenarioTest.sweepsArchiveObjectsThatDuplicatedPutsStoreAfterErasure` and `deletesDuplicatedIntervalObjectInIdleCluster`.

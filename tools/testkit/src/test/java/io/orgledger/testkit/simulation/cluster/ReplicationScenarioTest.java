@@ -5,6 +5,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.head.EndedRound;
@@ -39,6 +40,8 @@ import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
@@ -279,6 +282,26 @@ class ReplicationScenarioTest {
     assertThat(StoredHead.decode(key, head).head().getRound())
         .as("the round, with room for takeovers without a write")
         .isGreaterThan(importRound + 1000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "files of the standby after the last sweep")
+  void sweepsFileThatDuplicatedPutStoresInStandby() {
+    startReplicator();
+    scenario.saveWrites(holder, 1);
+    world.runFor(TIMEOUT);
+    Map<String, Found> copies = new TreeMap<>(standby.getObjects());
+    copies.keySet().removeIf(name -> !name.matches("history/./\\d+/.*"));
+    scenario.saveWrite(holder, scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, true));
+    world.waitUntil(() -> isErased(scenario.getHead().getSnapshot()), TIMEOUT);
+    assertThat(standby.getObjects().keySet()).doesNotContainAnyElementsOf(copies.keySet());
+
+    standby.getObjects().putAll(copies);
+    world.runFor(Duration.ofMinutes(32));
+
+    assertThat(standby.getObjects().keySet())
+        .as("files of the standby after the last sweep")
+        .doesNotContainAnyElementsOf(copies.keySet());
   }
 
   private static boolean isErased(Snapshot snapshot) {
