@@ -25,7 +25,7 @@ public final class AdmissionController {
   public static final long MAX_LOW_PRIORITY_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** For {@link ForwardWindows}. With 150 ms, the takeovers after a crash caused refusals. */
-  private static final long MAX_WINDOW_DELAY_NANOS = MAX_LOW_PRIORITY_DELAY_NANOS / 2;
+  private static final long MAX_WINDOW_DELAY_NANOS = ForwardWindows.MAX_DELAY_NANOS / 2;
 
   private final Scheduler scheduler;
   private final ForwardWindows windows;

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
  * limit can be as low as the peer's rate requires.
  */
 final class ForwardWindows {
+  /** A queue refuses at twice this. It delays no other peer's keys, so it outlasts a stall. */
+  static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+
   /** The links to one peer share this, unless that leaves each less than {@link #MIN_WINDOW}. */
   private static final int MIN_TOTAL_WINDOW = 512;
 
@@ -49,11 +52,7 @@ final class ForwardWindows {
     final long logId;
     final SendWindow window = new SendWindow(minWindow);
     final Queue<Item> items = new ArrayDeque<>();
-    final QueueLimit limit =
-        new QueueLimit(
-            AdmissionController.MAX_LOW_PRIORITY_DELAY_NANOS,
-            MIN_QUEUE_LIMIT,
-            scheduler.getNanos());
+    final QueueLimit limit = new QueueLimit(MAX_DELAY_NANOS, MIN_QUEUE_LIMIT, scheduler.getNanos());
     boolean isProbeScheduled;
 
     Peer(long logId) {
