@@ -222,7 +222,9 @@ final class PartitionMaintainer {
       this.maxErasureTime = maxErasureTime;
       this.callback = callback;
       OptionalLong longestMillis = listing.findRetentionMillis();
-      this.expiryMillis = longestMillis.isPresent() ? expiryMillis : 0;
+      // A standby has no members, and its settings have the retention.
+      this.expiryMillis =
+          longestMillis.isPresent() || listing.memberLogIds().isEmpty() ? expiryMillis : 0;
       retentionMillis = Math.max(settings.retentionMillis(), longestMillis.orElse(0));
     }
 

@@ -13,6 +13,16 @@ final class InboxCheck {
     this.replication = replication;
   }
 
+  /** Checks the partitions of this process, and ends its run if one is damaged. */
+  void checkPartitions(Runnable onIntact) {
+    ConcurrentTasks.runAll(
+        replication.scheduler,
+        replication.settings.partitions(),
+        InboxApplier.PARTITION_CONCURRENCY,
+        (partition, onDone) -> checkPartition(partition, onDone, replication::failOnHistory),
+        onIntact);
+  }
+
   /** Checks that the inbox and the archive of {@code partition} are as far as its progress. */
   void checkManifests(int partition, Runnable onIntact, Consumer<String> onDamage) {
     InboxApplier.createReader(replication)

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * and those of several processes divide the work on keys by their partitions.
  *
  * <ol>
- *   <li>If it has the primary: checks that it can finish.
+ *   <li>Checks that it can finish.
  *   <li>Marks the standby as promoting, which the primary's replicas poll.
  *   <li>If it has the primary: fences it, and ships its last records.
  *   <li>Freezes the cut.
@@ -102,7 +102,15 @@ public final class Promotion {
     } else if (!Progress.isSeeded(progress)) {
       replication.fail("the primary is lost, and the standby has not had a copy of all keys yet");
     } else {
-      markPromoting(() -> freezeCut(Phase.PHASE_FROZEN_LOSSY, /* latestTime= */ 0));
+      // The mark stops the replicas of a primary that still runs.
+      Runnable freeze =
+          () -> markPromoting(() -> freezeCut(Phase.PHASE_FROZEN_LOSSY, /* latestTime= */ 0));
+      if (losses.discardsHistory()
+          || replication.getStandbyCluster().getOrigin().getRole() != Role.ROLE_FOLLOWING) {
+        freeze.run();
+      } else {
+        new InboxCheck(replication).checkPartitions(freeze);
+      }
     }
   }
 

@@ -74,13 +74,7 @@ final class PromotionCheck {
       replication.failOnHistory("the primary's changes/ lacks an interval object");
       return;
     }
-    var inbox = new InboxCheck(replication);
-    ConcurrentTasks.runAll(
-        replication.scheduler,
-        replication.settings.partitions(),
-        InboxApplier.PARTITION_CONCURRENCY,
-        (partition, onDone) -> inbox.checkPartition(partition, onDone, replication::failOnHistory),
-        onPassed);
+    new InboxCheck(replication).checkPartitions(onPassed);
   }
 
   private void checkKeys(Set<String> replacedKeys, Runnable onPassed) {

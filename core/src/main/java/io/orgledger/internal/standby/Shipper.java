@@ -48,34 +48,41 @@ final class Shipper {
     }
   }
 
-  /** Ships what is closed now in each partition. */
+  /** Ships what is closed now in each partition, and does not follow a primary that is faster. */
   void shipClosed(Runnable onShipped) {
-    shipClosed(writers.keySet(), onShipped);
-  }
-
-  private void shipClosed(Set<Integer> partitions, Runnable onShipped) {
-    if (partitions.isEmpty()) {
-      onShipped.run();
-      return;
-    }
-    Set<Integer> failedPartitions = new TreeSet<>();
     ArchiveListing.load(
         primary,
-        listing ->
-            ConcurrentTasks.runAll(
-                replication.scheduler,
-                partitions,
-                partitions.size(),
-                (partition, onDone) ->
-                    shipPartition(
-                        partition,
-                        listing,
-                        onDone,
-                        () -> {
-                          failedPartitions.add(partition);
-                          onDone.run();
-                        }),
-                () -> shipClosed(failedPartitions, onShipped)));
+        listing -> shipClosed(writers.keySet(), listing, listing.getLatestTime(), onShipped));
+  }
+
+  private void shipClosed(
+      Set<Integer> partitions, ArchiveListing listing, long maxTime, Runnable onShipped) {
+    Set<Integer> failedPartitions = new TreeSet<>();
+    ConcurrentTasks.runAll(
+        replication.scheduler,
+        partitions,
+        partitions.size(),
+        (partition, onDone) ->
+            shipPartition(
+                partition,
+                listing,
+                maxTime,
+                onDone,
+                () -> {
+                  failedPartitions.add(partition);
+                  onDone.run();
+                }),
+        () -> {
+          failedPartitions.removeIf(
+              partition ->
+                  replication.getProgress().getPartitions(partition).getShippedTime() >= maxTime);
+          if (failedPartitions.isEmpty()) {
+            onShipped.run();
+          } else {
+            ArchiveListing.load(
+                primary, later -> shipClosed(failedPartitions, later, maxTime, onShipped));
+          }
+        });
   }
 
   /** Ships until the cut is at {@code latestTime}, which follows all records, or is frozen. */
@@ -106,11 +113,15 @@ final class Shipper {
   }
 
   private void shipPartition(int partition, ArchiveListing listing, Runnable onDone) {
-    shipPartition(partition, listing, onDone, onDone);
+    shipPartition(partition, listing, Long.MAX_VALUE, onDone, onDone);
   }
 
   private void shipPartition(
-      int partition, ArchiveListing listing, Runnable onDone, Runnable onTransientFailure) {
+      int partition,
+      ArchiveListing listing,
+      long maxTime,
+      Runnable onDone,
+      Runnable onTransientFailure) {
     StandbyProgress.Partition progress = replication.getProgress().getPartitions(partition);
     requireNonNull(writers.get(partition))
         .shipRecords(
@@ -121,8 +132,10 @@ final class Shipper {
                 replication.updateProgress(
                     current -> Progress.recordShipment(current, partition, position),
                     () -> {
-                      if (position.hasMore() && !Progress.isFrozen(replication.getProgress())) {
-                        shipPartition(partition, listing, onDone, onTransientFailure);
+                      if (position.hasMore()
+                          && position.shippedTime() < maxTime
+                          && !Progress.isFrozen(replication.getProgress())) {
+                        shipPartition(partition, listing, maxTime, onDone, onTransientFailure);
                       } else {
                         onDone.run();
                       }

@@ -110,9 +110,11 @@ class VerifiedPromotionScenarioTest {
   @Test
   void reportsDeletedInboxManifestWithLostPrimary() {
     deleteManifest(StandbyNames.PREFIX, /* applyInterval= */ Duration.ofHours(1));
+    var clusterObject = scenario.standby.getObjects().get(ObjectNames.CLUSTER);
 
     assertThat(scenario.expectFailure(/* hasPrimary= */ false, PromotionLosses.NONE))
         .contains("--discard-history");
+    assertThat(scenario.standby.getObjects().get(ObjectNames.CLUSTER)).isEqualTo(clusterObject);
     assertThat(scenario.expectFailure(/* hasPrimary= */ false, WITHOUT_HISTORY))
         .contains("lack the writes after", "--allow-incomplete");
     Report report =
@@ -267,7 +269,7 @@ class VerifiedPromotionScenarioTest {
   /** Such a log was trimmed below feature level 3. */
   @Test
   void endsTrimmedLogWithoutEndMarker() {
-    scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    scenario.startReplicator(SHORT_APPLY_INTERVAL).process().crash();
     long logId = scenario.holder.getLogId();
     world.runFor(SHIPPING_TIME);
     primary.store.addRule(
