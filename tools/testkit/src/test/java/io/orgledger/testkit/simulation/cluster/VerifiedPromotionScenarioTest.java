@@ -278,7 +278,11 @@ class VerifiedPromotionScenarioTest {
         Duration.ZERO);
     SimulatedReplica recoverer = primary.startReplica("b");
     scenario.holder.getProcess().crash();
-    world.waitUntil(() -> LogTrim.isTrimmed(primary.audit.getRoot(logId)), TIMEOUT);
+    world.waitUntil(
+        () ->
+            LogTrim.isTrimmed(primary.audit.getRoot(logId))
+                && !LogTrim.needsArchival(primary.audit.getRoot(logId)),
+        TIMEOUT);
     world.runFor(SHIPPING_TIME);
     recoverer.getProcess().crash();
     Set<String> names = primary.store.getObjects().keySet();
