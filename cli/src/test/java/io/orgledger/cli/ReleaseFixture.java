@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.StoreLocation;
 import io.orgledger.harness.ChildProcess;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
@@ -28,6 +29,7 @@ final class ReleaseFixture implements AutoCloseable {
   private final Path directory;
   private final LocalStore store;
   private final Map<String, LocalCluster> fleets = new HashMap<>();
+  private final List<ChildProcess> commands = new ArrayList<>();
 
   ReleaseFixture(Path directory) throws IOException, InterruptedException {
     this.directory = directory;
@@ -67,10 +69,29 @@ final class ReleaseFixture implements AutoCloseable {
 
   /** The result's {@code out} has both streams. */
   CommandResult runCommand(String release, String... arguments) throws Exception {
+    return runProcess(createCommand(release, arguments));
+  }
+
+  /** Starts a command that runs until it is killed, at the latest by {@link #close}. */
+  ChildProcess startCommand(String release, Path logFile, String... arguments) throws IOException {
+    var process =
+        new ChildProcess(
+            ChildProcess.newBuilder(
+                createCommand(release, arguments), store.getAddress().environment().apply("tool")),
+            logFile);
+    commands.add(process);
+    return process;
+  }
+
+  private List<String> createCommand(String release, String... arguments) {
     List<String> command = new ArrayList<>(getLauncher(release));
     command.addAll(List.of(arguments));
     command.addAll(store.getAddress().toFlags());
-    return runProcess(command);
+    return command;
+  }
+
+  StoreLocation.Shard getShard() {
+    return store.getAddress().location().getShards().get(0);
   }
 
   CommandResult runProcess(List<String> command) throws Exception {
@@ -99,6 +120,7 @@ final class ReleaseFixture implements AutoCloseable {
 
   @Override
   public void close() {
+    commands.forEach(ChildProcess::sendKill);
     fleets.values().forEach(LocalCluster::close);
     store.close();
     receiver.close();
