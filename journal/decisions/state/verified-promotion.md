@@ -36,6 +36,9 @@ Independent testers, all models, lost acknowledged writes or both clusters in fo
 A promotion with the primary reads every head twice in each store, once of them while neither cluster serves. It also reads all pages of the standby, before the fence unless it repeats an interrupted promotion.
 A promotion with `--primary-lost` reads the inbox twice, and no longer waits 10 s.
 
+One run of `benchmarks/promotion.py reachable --seconds 15` (200 keys, 80 ms between the regions, three cores of a busy machine) was promoted after 20.2 s and served after 24.5 s, and lost none of 26,650 events.
+The primary served for the first 13 s of those. The earlier entry has 9.7 s and 14.5 s, from another day. The cost with many keys is not measured.
+
 ## What failed
 
 - The simulator first required that the comparison copies nothing. Seeds 6 and 12 failed: the fence had interrupted an import. The check now covers the keys of the workload, so the comparison hides no mutant of the replication.
@@ -46,6 +49,7 @@ A promotion with `--primary-lost` reads the inbox twice, and no longer waits 10 
 ## Open
 
 - A replica that finds the promotion while its own store is down cannot record it. If the standby is unreachable at its next start, it serves. A repeated `promote` prevents that.
+- Of the seeds 17 to 116 of `StandbySimulation`, 34 and 69 miss the limit of 5 minutes. Their traces show steady progress: one partition has many large records, which appear to be copied one at a time.
 - The comparison checks versions and checksums, not contents. `--primary-lost` reads no pages.
 - The check before the fence does not read the primary's pages, or the standby's archive. With `--partition`, one process can fence while another still checks.
 - In a standby that only release 0.3.0 has written, the deletion of an inbox's manifest is not detected. The comparison restores the keys, but the feed lacks those changes.
