@@ -114,8 +114,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [creation-marker](decisions/ownership/creation-marker.md) | A creation marker tells a deleted head from a new key | Current |
 | [deleted-head](decisions/ownership/deleted-head.md) | A deleted head is an error, not a new key | Superseded by [creation-marker](decisions/ownership/creation-marker.md) once all keys are marked |
 | [deploy-latency](decisions/ownership/deploy-latency.md) | The pace of moves on one-core machines | Current |
-| [head-writes](decisions/ownership/head-writes.md) | The takeover's head put saves the waiting writes | Extended by [head-write-permits](decisions/ownership/head-write-permits.md) |
-| [head-write-permits](decisions/ownership/head-write-permits.md) | The ended round's log decides whether a head may save writes | Current |
+| [head-writes](decisions/ownership/head-writes.md) | The takeover's head put saves the waiting writes | Limited by [head-writes-and-history](decisions/ownership/head-writes-and-history.md) |
+| [head-writes-and-history](decisions/ownership/head-writes-and-history.md) | No head saves a write while the history is on | Current |
 | [quick-deploy-routing](decisions/ownership/quick-deploy-routing.md) | First attempts skip members that cannot hold the key | Extended by [deploy-tail](decisions/ownership/deploy-tail.md) |
 | [deploy-tail](decisions/ownership/deploy-tail.md) | The slowest writes of a quick deploy, traced; prefetches after a kill | Current |
 | [fleet-restart](decisions/ownership/fleet-restart.md) | A restart of the whole fleet | Current |

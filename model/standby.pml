@@ -8,9 +8,8 @@
  * start, and replica 1 may join at any time. A step that reads and later writes stands for a process that pauses between.
  * The closed time (closure.pml), delayed puts (upload.pml, archive.pml) and imports are not modeled.
  *
- * Key 0 may be unreadable for a while, so that it is stored as missing. A log may end the round of key 1 with a permit,
- * by a release or because it is sealed. A successor that is fenced and knows of no standby may then save a write in that key's
- * head, without a record and at any time, until another put has replaced the head.
+ * Key 0 may be unreadable for a while, so that it is stored as missing. Replica 1 may be sealed at any time. No head
+ * saves a write while the history is on; under MUTANT_HEAD_SAVES_WRITES a replica that knows of no standby does, even if sealed.
  *
  * Every MUTANT_* removes a rule and must fail. REACH_* asserts that a state is unreachable and must fail.
  */
@@ -19,21 +18,6 @@
 #endif
 #define BIT(t) (1 << ((t) - 1))
 #define UP_TO(t) ((1 << (t)) - 1)
-#ifdef MUTANT_HEAD_SAVES_WRITES
-#define HEAD_MAY_SAVE true
-#else
-#define HEAD_MAY_SAVE (has_permit[0] || has_permit[1])
-#endif
-#ifdef MUTANT_REVOCATION_IGNORES_OFFERS
-#define MAY_REVOKE true
-#else
-#define MAY_REVOKE (!has_permit[id])
-#endif
-#ifdef MUTANT_COPY_IGNORES_SEALED_PERMIT
-#define HAS_ACKNOWLEDGED(id) (!is_open[id] || (knows_standby[id] && !root_has_permit[id]))
-#else
-#define HAS_ACKNOWLEDGED(id) ((knows_standby[id] || !is_open[id]) && !root_has_permit[id])
-#endif
 #ifdef MUTANT_DELIVERY_BEFORE_CUT
 #define MAY_DELIVER true
 #else
@@ -47,8 +31,8 @@
 #define CUT (shipped[0] < shipped[1] -> shipped[0] : shipped[1])
 
 /* The primary. Sets of writes are bit masks. */
-byte now, closed, writes[2], archived, erasure_time, head_write;
-bool is_registered, has_join_fence, is_member[2], is_open[2], knows_standby[2], root_has_permit[2], has_permit[2];
+byte now, closed, writes[2], archived, erasure_time;
+bool is_registered, has_join_fence, is_member[2], is_open[2], knows_standby[2];
 
 /* The standby. */
 byte shipped[2], applied[2], inbox, heads[2];
@@ -62,14 +46,7 @@ inline save_write(key, has_record) {
   now++;
   writes[key] = writes[key] | BIT(now);
   archived = archived | (has_record -> BIT(now) : 0);
-  has_permit[0] = has_permit[0] && key != 1; /* A later round has changed the head's ETag. */
-  has_permit[1] = has_permit[1] && key != 1;
   assert(!is_lossless)
-}
-
-inline seal_log(log) {
-  has_permit[log] = has_permit[log] || (is_open[log] && root_has_permit[log]);
-  is_open[log] = false
 }
 
 proctype replica(byte id) {
@@ -96,19 +73,12 @@ proctype replica(byte id) {
        is_open[id] && now < MAX_TIME && erasure_time == 0 ->
        save_write(0, true); erasure_time = now; erasure_follows_registration = is_following
      }
-  :: d_step { is_open[id] && !knows_standby[id] -> root_has_permit[id] = true }
-  :: d_step { is_open[id] && !knows_standby[id] && root_has_permit[id] -> has_permit[id] = true } /* An offer. */
-  :: d_step { is_open[id] -> seal_log(id) }
-  :: d_step { /* The log revokes the permit, or is retired. */
-       root_has_permit[id] && (is_open[id] -> knows_standby[id] && MAY_REVOKE : !has_permit[id]) ->
-       root_has_permit[id] = false
-     }
-  :: d_step { /* A takeover's head put, whose acquire is never saved. Its write enqueues no outbox entry (rule 22). */
-       id == 0 && now < MAX_TIME && HEAD_MAY_SAVE ->
-       save_write(1, false); head_write = BIT(now)
-     }
+  :: d_step { id == 1 && is_open[id] -> is_open[id] = false }
+#ifdef MUTANT_HEAD_SAVES_WRITES
+  :: d_step { !knows_standby[id] && !is_open[id] && now < MAX_TIME -> save_write(1, false) }
+#endif
   :: d_step { /* The first attempt of an outbox entry that the latest write has enqueued. */
-       is_open[id] && now > 0 && BIT(now) != head_write && MAY_DELIVER ->
+       is_open[id] && now > 0 && MAY_DELIVER ->
        charged = charged | BIT(now)
      }
   :: d_step { /* The archive drops the records before the erasure, which then completes. */
@@ -170,8 +140,8 @@ proctype applier(byte key) {
 proctype registrar() {
   is_registered = true;
 #ifndef MUTANT_COPY_BEFORE_ACKNOWLEDGEMENT
-  HAS_ACKNOWLEDGED(0);
-  HAS_ACKNOWLEDGED(1);
+  knows_standby[0] || !is_open[0];
+  knows_standby[1] || !is_open[1];
 #endif
   is_following = true
 }
@@ -182,8 +152,8 @@ proctype promotion() {
   if
   :: has_join_fence = true;
      lists_joiner = is_member[1];
-     d_step { seal_log(0) };
-     if :: lists_joiner -> d_step { seal_log(1) } :: else fi;
+     is_open[0] = false;
+     if :: lists_joiner -> is_open[1] = false :: else fi;
 #ifndef MUTANT_FREEZE_BEFORE_LAST_RECORDS
      CUT == now;
 #endif

@@ -4,6 +4,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
+- [After one import, an edit in any later pause failed a new job](open/paused-edit-fails-job-after-old-import.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
 - [A duplicated put stores erased content again, until the last sweep](open/duplicated-upload-after-erasure.md)
@@ -116,7 +117,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: ledger
 
 - [Events without a timestamp in their request id skipped the rules of events](fixed/ledger/events-skip-window-of-request-ids.md)
-- [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)
 - [A transfer number named two transfers](fixed/ledger/transfer-number-names-two.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
 - [A cancelled job skipped a run when it got the same instants in another zone](fixed/ledger/cancelled-job-skips-run-in-other-zone.md)

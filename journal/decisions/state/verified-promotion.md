@@ -44,7 +44,6 @@ The primary served for the first 13 s of those. The earlier entry has 9.7 s and 
 - The simulator first required that the comparison copies nothing. Seeds 6 and 12 failed: the fence had interrupted an import. The check now covers the keys of the workload, so the comparison hides no mutant of the replication.
 - Seed 8 never finished its first copy. A window that waited for the cut held memory that the shipper needed. They have separate budgets now.
 - In seed 34 the check before the fence followed a primary that wrote faster than it shipped. It now stops at the time of its first listing.
-- A standby without a copy of all keys could be promoted once every log was sealed. A sealed log can still permit a head write (rule 53), so that promotion is refused.
 
 ## Open
 

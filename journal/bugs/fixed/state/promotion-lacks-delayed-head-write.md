@@ -7,7 +7,6 @@ The promoted cluster lacked the write, with `lossless true` or with a cut after 
 
 **Cause.** The replica that put the head decided whether a standby exists. The registration waited only for open logs, but a head put needs no open log.
 
-**Fix.** The [permit](../../../decisions/ownership/head-write-permits.md) for a head write is part of the ended round's evidence, and a standby copies keys only once no permit is left.
+**Fix.** [No head saves a write while the history is on](../../../decisions/ownership/head-writes-and-history.md). A first fix with permits failed.
 
-**Tests.** In `ReplicationScenarioTest`: both `copiesKeysOnlyAfterDelayedHeadWrite…` and `savesNoWriteInHeadOfReplicaThatKnowsOfNoStandby`, each of which fails under its mutant of rule 53.
-The first two replace tests that required the copy to precede the put, and checked only a lossless promotion. `standby.pml` has neither its exemption nor its assumption any more.
+**Tests.** `ArchiveScenarioTest.savesNoRecordedWriteInHead`, which fails under `MUTANT_HEAD_SAVES_WRITES`. `standby.pml` has neither its exemption nor its assumption any more.

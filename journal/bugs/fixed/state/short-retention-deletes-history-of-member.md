@@ -9,6 +9,8 @@
 **Fix.** `IntervalListing.findRetentionMillis` has no result while a member has no object, and nothing expires in that pass. This needs no format change.
 Keeping each member's last object would not have protected a member before its first put, or against a maintainer of 0.3.0.
 
+A second tester found the same mistake in `RetentionCache`, which refused past reads with a false 410. It now uses that function too.
+
 **Cost.** Expiry waits while a member cannot put interval objects. The closed time stands still then, too.
 
 **Test.** `ArchiveScenarioTest.expiresNothingWhileAMemberHasNoIntervalObject` failed without the fix.

@@ -120,12 +120,6 @@ public interface Transaction extends StateView {
    */
   boolean isRestored();
 
-  /** Returns whether the key still has the pause with which an export was imported. */
-  default boolean isPausedByRestore() {
-    // Only implementations outside this library, such as test doubles, use this body.
-    return false;
-  }
-
   /**
    * Applies the lower bounds of a {@link RequestId}'s timestamp to {@code timestamp}: 35 days, and
    * the key's {@linkplain ImportTransaction#setRequestFloorMillis request floor}. Unlike {@link

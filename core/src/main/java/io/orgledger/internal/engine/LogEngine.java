@@ -330,7 +330,6 @@ public final class LogEngine {
           if (current == null) {
             onSaved.run();
           } else {
-            current.writer().getChanges().getPermits().close();
             commitRoot(onSaved);
           }
         };

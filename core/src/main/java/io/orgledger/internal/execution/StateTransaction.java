@@ -77,11 +77,6 @@ class StateTransaction extends StateReader implements Transaction {
   }
 
   @Override
-  public boolean isPausedByRestore() {
-    return RestorePause.findValue(this) != null;
-  }
-
-  @Override
   public void checkTimestampAge(Instant timestamp) {
     rejectOutsideWindow(
         IdWindows.findAgeRefusal(

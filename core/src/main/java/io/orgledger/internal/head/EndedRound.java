@@ -34,7 +34,6 @@ public final class EndedRound {
   private final List<Delta> deltas;
   private final Cause cause;
   private final boolean isListed;
-  private boolean allowsHeadWrites;
 
   private EndedRound(
       Head head, @Nullable String etag, List<Delta> deltas, Cause cause, boolean isListed) {
@@ -106,11 +105,10 @@ public final class EndedRound {
     }
     boolean isListed = stored.isListedIn(image);
     return new EndedRound(
-            stored,
-            records.getDeltas(head.getKey()),
-            image.isOpen() ? Cause.RELEASED : Cause.SEALED,
-            isListed)
-        .setPermit(isListed && !image.isOpen() && image.getRoot().getAllowsHeadWrites());
+        stored,
+        records.getDeltas(head.getKey()),
+        image.isOpen() ? Cause.RELEASED : Cause.SEALED,
+        isListed);
   }
 
   /**
@@ -120,7 +118,6 @@ public final class EndedRound {
     StoredHead stored = new StoredHead(offer.getHead(), offer.getHeadEtag());
     return offer.hasHead() && stored.matchesOffer(offer)
         ? new EndedRound(stored, List.of(), Cause.RELEASED, /* isListed= */ true)
-            .setPermit(offer.getAllowsHeadWrites())
         : null;
   }
 
@@ -131,26 +128,11 @@ public final class EndedRound {
   public static @Nullable EndedRound findInOffer(StoredHead stored, Offer offer, boolean sealed) {
     return offer.getHasRecords() && stored.matchesOffer(offer)
         ? new EndedRound(
-                stored,
-                offer.getDeltasList(),
-                sealed ? Cause.SEALED : Cause.RELEASED,
-                /* isListed= */ true)
-            .setPermit(offer.getAllowsHeadWrites())
+            stored,
+            offer.getDeltasList(),
+            sealed ? Cause.SEALED : Cause.RELEASED,
+            /* isListed= */ true)
         : null;
-  }
-
-  private EndedRound setPermit(boolean isPermitted) {
-    allowsHeadWrites = isPermitted;
-    return this;
-  }
-
-  /**
-   * Returns whether the round's log has permitted recorded writes in the next head (safety rule
-   * 53). That log then offers the key until a later round's acquire has logged the records (rule
-   * 49).
-   */
-  boolean allowsHeadWrites() {
-    return allowsHeadWrites;
   }
 
   /** Returns whether the key has a head, whose creation marker is not known to be stored. */
@@ -161,8 +143,7 @@ public final class EndedRound {
   /** Returns this round, once its key's creation marker is known to be stored. */
   EndedRound withMarker() {
     return new EndedRound(
-            head.toBuilder().setHasMarker(true).build(), etag, deltas, cause, isListed)
-        .setPermit(allowsHeadWrites);
+        head.toBuilder().setHasMarker(true).build(), etag, deltas, cause, isListed);
   }
 
   public String getKey() {

@@ -19,7 +19,6 @@ public final class NextRound {
   final long startVersion;
   private final long startDueMillis;
   private final boolean isListed;
-  private final boolean hasPermit;
   private final @Nullable IdleMark idleMark;
 
   NextRound(Head head, EndedRound ended, KeyState finalState) {
@@ -28,13 +27,12 @@ public final class NextRound {
     startVersion = finalState.getVersion();
     startDueMillis = finalState.getNextDueMillis();
     isListed = ended.isListed();
-    hasPermit = ended.allowsHeadWrites();
     idleMark = ended.findIdleMark();
   }
 
-  /** Returns whether the head may save writes that have change records (rules 49 and 53). */
-  public boolean hasPermit() {
-    return hasPermit;
+  /** Returns whether a log offers the key until a later round's acquire is saved. */
+  public boolean hasCustodian() {
+    return isListed;
   }
 
   /** Replaces the head's change records by the result of {@code packer}, just before the put. */

@@ -28,7 +28,6 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.time.RetentionPeriods;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,6 @@ public final class ChangeLog {
   private static final int SMALL_WRITE_BYTES = 4 << 10;
 
   private static final long HEAD_POLL_NANOS = SECONDS.toNanos(1);
-  private static final long PERMIT_POLL_NANOS = SECONDS.toNanos(1);
 
   private final Scheduler scheduler;
   private final HistorySettings settings;
@@ -59,7 +57,6 @@ public final class ChangeLog {
   private final PooledReservation memory;
   private final long maxPendingBytes;
   private final PendingHeads pendingHeads;
-  private final HeadWritePermits permits;
   private final IntervalWriter intervals;
   private final LargeRecordWriter largeRecords;
   private final Metrics.Counter recordCount;
@@ -100,7 +97,6 @@ public final class ChangeLog {
       StoreClient store,
       Uploader.LogConfirmation confirmation,
       Uploader.LogConfirmation intervalConfirmation,
-      Consumer<Runnable> commitRoot,
       MemoryBudget budget,
       Lifetime lifetime,
       Metrics metrics) {
@@ -113,7 +109,6 @@ public final class ChangeLog {
             budget.getAccount("change_records", MemoryBudget.Priority.REQUEST, lifetime));
     maxPendingBytes = Math.min(MAX_PENDING_BYTES, budget.getWorkLimitBytes() / WORK_LIMIT_DIVISOR);
     pendingHeads = new PendingHeads(store);
-    permits = new HeadWritePermits(() -> hasLevel4() && !hasStandby(), commitRoot);
     intervals =
         new IntervalWriter(
             logId,
@@ -142,12 +137,7 @@ public final class ChangeLog {
       return;
     }
     Compression.loadLibrary();
-    var barrier =
-        new Barrier(
-            () -> {
-              pollPermits();
-              onStarted.run();
-            });
+    var barrier = new Barrier(onStarted);
     Runnable onClockSet = barrier.addTask();
     IntervalListing.readLatestTime(
         scheduler,
@@ -160,15 +150,6 @@ public final class ChangeLog {
     new RegistrationCheck(scheduler, store, cluster, settings.retentionMillis())
         .runAfterCheck(barrier.addTask());
     barrier.finishAdding();
-  }
-
-  private void pollPermits() {
-    permits.updateRoot();
-    scheduler.schedule(PERMIT_POLL_NANOS, this::pollPermits);
-  }
-
-  public HeadWritePermits getPermits() {
-    return permits;
   }
 
   private boolean hasLevel4() {
@@ -204,7 +185,7 @@ public final class ChangeLog {
   }
 
   private List<Long> listAcknowledgedStandbys() {
-    return recordsWrites() && permits.isRevoked() && pendingHeads.getMinTime() == Long.MAX_VALUE
+    return recordsWrites() && pendingHeads.getMinTime() == Long.MAX_VALUE
         ? Standbys.listIds(cluster.get())
         : List.of();
   }
@@ -431,7 +412,7 @@ public final class ChangeLog {
   /** Adds the records of all batches so far that are not archived, and the known loss epoch. */
   public void fillRoot(Root.Builder root) {
     root.setLossEpochMillis(cluster.get().getLossyRestoreMillis());
-    intervals.fillRoot(root.setAllowsHeadWrites(permits.isInNextRoot()));
+    intervals.fillRoot(root);
   }
 
   /** Runs {@code callback} once a run may save the writes so far. */

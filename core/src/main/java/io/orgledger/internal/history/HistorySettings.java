@@ -20,6 +20,10 @@ import io.orgledger.internal.store.FeatureLevel;
  * @param stepBytes the stored size that one step of a partition's maintenance reads or writes
  * @param mergeRunCount the number of runs of one level that are merged
  * @param ingestDelayNanos the longest time for which records stay only in interval objects
+ * @param savesRecordsInHeads whether a takeover's head may save writes that have records, as in
+ *     release 0.3.0. That takes about 30 ms off the handoff p99. It is off, because a fenced
+ *     replica can then save a write that no standby gets. Only simulations turn it on, to produce
+ *     the heads of that release (journal/decisions/ownership/head-writes-and-history.md).
  */
 public record HistorySettings(
     boolean isEnabled,
@@ -31,7 +35,8 @@ public record HistorySettings(
     int fileBytes,
     int stepBytes,
     int mergeRunCount,
-    long ingestDelayNanos) {
+    long ingestDelayNanos,
+    boolean savesRecordsInHeads) {
   public static final HistorySettings DEFAULT =
       new HistorySettings(
           true,
@@ -43,12 +48,21 @@ public record HistorySettings(
           2 << 20,
           8 << 20,
           48,
-          SECONDS.toNanos(80));
+          SECONDS.toNanos(80),
+          /* savesRecordsInHeads= */ false);
 
   public static final HistorySettings DISABLED =
-      new HistorySettings(false, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+      new HistorySettings(false, 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
 
   public HistorySettings withRetentionMillis(long millis) {
+    return createCopy(millis, savesRecordsInHeads);
+  }
+
+  public HistorySettings withRecordsInHeads() {
+    return createCopy(retentionMillis, /* savesRecords= */ true);
+  }
+
+  private HistorySettings createCopy(long millis, boolean savesRecords) {
     return new HistorySettings(
         isEnabled,
         millis,
@@ -59,7 +73,8 @@ public record HistorySettings(
         fileBytes,
         stepBytes,
         mergeRunCount,
-        ingestDelayNanos);
+        ingestDelayNanos,
+        savesRecords);
   }
 
   /** Returns for how long a maintainer relies on a manifest that it has read. */

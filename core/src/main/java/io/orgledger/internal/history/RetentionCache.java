@@ -3,8 +3,8 @@ package io.orgledger.internal.history;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.StoreClient;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -22,20 +22,17 @@ public final class RetentionCache {
     this.store = store;
   }
 
-  /** Passes on the retention in milliseconds; empty if there is no interval object. */
+  /** Passes on the retention in milliseconds; empty while that of a member is unknown. */
   public void readRetention(Consumer<OptionalLong> callback) {
     if (retentionMillis.isPresent() && scheduler.getNanos() - readNanos < LIFETIME_NANOS) {
       callback.accept(retentionMillis);
       return;
     }
-    IntervalListing.listIntervals(
+    IntervalListing.load(
         store,
-        intervals -> {
-          retentionMillis =
-              intervals.stream()
-                  .filter(interval -> interval.getKind() == Interval.Kind.KIND_OPEN)
-                  .mapToLong(Interval::getRetentionMillis)
-                  .max();
+        /* earlier= */ List.of(),
+        listing -> {
+          retentionMillis = listing.findRetentionMillis();
           readNanos = scheduler.getNanos();
           callback.accept(retentionMillis);
         });

@@ -83,8 +83,12 @@ public final class HeadWriter {
      * Returns the pins of that write if it has missed a page, and null otherwise.
      */
     public @Nullable PagePins runWrites(List<Call> calls) {
+      // Only the custodian's offers bring a record from a head to a log (safety rule 49).
       if (changes.recordsWrites()
-          && (!next.hasPermit() || !changes.admitsWrite(0) || changes.hasStandby())) {
+          && (!changes.getSettings().savesRecordsInHeads()
+              || !next.hasCustodian()
+              || !changes.admitsWrite(0)
+              || changes.hasStandby())) {
         return null;
       }
       long firstNanos = scheduler.getNanos();

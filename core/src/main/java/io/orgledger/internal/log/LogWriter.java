@@ -106,7 +106,6 @@ public final class LogWriter {
             stores.createClient(Priority.PAGE_READ, lifetime),
             confirmation,
             callback -> runAfterRegionalSave(0, () -> confirmation.confirmOpen(callback)),
-            this::commitRoot,
             memory,
             lifetime,
             metrics.createScopedView(lifetime));

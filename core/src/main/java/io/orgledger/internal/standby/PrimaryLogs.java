@@ -58,23 +58,22 @@ final class PrimaryLogs {
                     .toList()));
   }
 
-  /** Passes on those of {@code logIds} that can still save a write, or let a head save one. */
-  void findWritableLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
-    Set<Long> matchingLogIds = new HashSet<>();
+  /** Passes on those of {@code logIds} that can still save a write. */
+  void findOpenLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
+    Set<Long> openLogIds = new HashSet<>();
     runForEach(
         logIds,
         (logId, onRead) ->
             sealer.readRoot(
                 logId,
                 stored -> {
-                  if (stored.root().getState() == LogState.LOG_STATE_OPEN
-                      || stored.root().getAllowsHeadWrites()) {
-                    matchingLogIds.add(logId);
+                  if (stored.root().getState() == LogState.LOG_STATE_OPEN) {
+                    openLogIds.add(logId);
                   }
                   onRead.run();
                 },
                 replication::fail),
-        () -> callback.accept(matchingLogIds));
+        () -> callback.accept(openLogIds));
   }
 
   /**

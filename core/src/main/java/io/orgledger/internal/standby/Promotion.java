@@ -134,10 +134,10 @@ public final class Promotion {
     isChecking = true;
     logs.listLogs(
         logIds ->
-            logs.findWritableLogs(
+            logs.findOpenLogs(
                 logIds,
-                writableLogIds -> {
-                  if (writableLogIds.isEmpty() || Progress.isSeeded(progress)) {
+                openLogIds -> {
+                  if (openLogIds.isEmpty() || Progress.isSeeded(progress)) {
                     new PromotionCheck(replication, logs, losses)
                         .runChecks(
                             found -> {
@@ -150,7 +150,7 @@ public final class Promotion {
                 }));
   }
 
-  /** The fleet would be down for the whole copy, and its heads could still save writes. */
+  /** The fleet would be down for the whole copy. */
   private void refuseUnseededStandby(PrimaryLogs logs, List<Long> logIds) {
     // A sealed log without an end marker would keep the replicator from ever following.
     logs.archiveLogs(

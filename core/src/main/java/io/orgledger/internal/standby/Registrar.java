@@ -9,12 +9,8 @@ import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.proto.StandbyRegistration;
-import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.Standbys;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Registers a standby with its primary, and then keeps that registration current. The primary's
@@ -26,14 +22,10 @@ public final class Registrar {
 
   private static final long MAX_INITIAL_LAG_MICROS = SECONDS.toMicros(30);
 
-  private static final int WAITS_PER_REPORT = 30;
-  private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
-
   private final Replication replication;
   private final ClusterLink standby;
   private final PrimaryLogs logs;
   private final SettingsCopier settings;
-  private int waitCount;
 
   Registrar(Replication replication, ClusterLink standby) {
     this.replication = replication;
@@ -140,29 +132,17 @@ public final class Registrar {
     return next.build();
   }
 
-  /**
-   * A copy must follow the last write that its records could lack (safety rule 53). A head can save
-   * one after a sealed log with a permit, until all its keys have moved and it is retired.
-   */
+  /** A copy must follow the last write that its records could lack (safety rule 53). */
   private void checkAcknowledgements(ArchiveListing listing, Runnable onDone) {
-    logs.findWritableLogs(
+    logs.findOpenLogs(
         listing.listUnacknowledgedLogs(standby.getClusterId()),
-        awaitedLogIds -> {
-          if (!awaitedLogIds.isEmpty()) {
-            reportWait(awaitedLogIds);
+        openLogIds -> {
+          if (!openLogIds.isEmpty()) {
             onDone.run();
           } else {
             advancePhase(Phase.PHASE_FOLLOWING, onDone);
           }
         });
-  }
-
-  private void reportWait(Set<Long> logIds) {
-    if (++waitCount % WAITS_PER_REPORT == 0) {
-      LOGGER.warn(
-          "the copy of the organizations waits until the primary's logs {} know of this standby or are recovered: keep a replica running there, and check it with 'orgledger fsck'",
-          logIds.stream().sorted().limit(10).map(ObjectNames::formatLogId).toList());
-    }
   }
 
   private void saveRetention(ArchiveListing listing, Runnable onSaved) {

@@ -179,7 +179,6 @@ final class DueIndexOfferer {
         key,
         offer.entry.getRound(),
         /* isUrgent= */ true,
-        /* allowsHeadWrites= */ false,
         /* deltas= */ null);
   }
 

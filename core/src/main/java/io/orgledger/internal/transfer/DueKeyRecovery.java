@@ -173,13 +173,7 @@ final class DueKeyRecovery {
   private void sendOffer(KeyListing listing, @Nullable List<Delta> deltas) {
     long successorLogId = placement.findTargetLogId(Text.computeHash(listing.key()));
     sender.sendOffer(
-        successorLogId,
-        logId,
-        listing.key(),
-        listing.round(),
-        /* isUrgent= */ true,
-        /* allowsHeadWrites= */ false,
-        deltas);
+        successorLogId, logId, listing.key(), listing.round(), /* isUrgent= */ true, deltas);
   }
 
   /** Reads the indexes, selects the next due keys, and offers them with their records. */

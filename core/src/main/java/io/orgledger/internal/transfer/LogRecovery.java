@@ -477,13 +477,7 @@ final class LogRecovery {
     entry.successorLogId = placement.findTargetLogId(entry.keyHash);
     retransmitter.startRepeats(entry);
     sender.sendOffer(
-        entry.successorLogId,
-        logId,
-        entry.getKey(),
-        entry.round,
-        isUrgent(entry),
-        image != null && image.getRoot().getAllowsHeadWrites(),
-        deltas);
+        entry.successorLogId, logId, entry.getKey(), entry.round, isUrgent(entry), deltas);
   }
 
   private boolean isUrgent(Entry entry) {

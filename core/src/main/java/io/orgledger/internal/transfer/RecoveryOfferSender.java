@@ -40,7 +40,6 @@ final class RecoveryOfferSender {
       String key,
       long round,
       boolean isUrgent,
-      boolean allowsHeadWrites,
       @Nullable List<Delta> deltas) {
     if (successorLogId == 0) {
       return;
@@ -51,8 +50,7 @@ final class RecoveryOfferSender {
             .setRound(round)
             .setLogId(logId)
             .setCustodianLogId(custodianLogId)
-            .setUrgent(isUrgent)
-            .setAllowsHeadWrites(allowsHeadWrites);
+            .setUrgent(isUrgent);
     if (deltas != null && fitsOffer(deltas.stream().mapToLong(Delta::getSerializedSize).sum())) {
       builder.setHasRecords(true).addAllDeltas(deltas).setResendsRecords(resendsRecords);
     }

@@ -57,8 +57,6 @@ final class ReleasedRounds {
 
     long suppliedBytes;
 
-    boolean hasPermit;
-
     Entry(LogKeyEntry listing) {
       super(/* repeatCount= */ 0);
       this.listing = listing;
@@ -123,9 +121,6 @@ final class ReleasedRounds {
     if (entry != null && round > entry.listing.getRound()) {
       entries.remove(key);
       recordSupply(entry, 0, 0);
-      if (entry.hasPermit) {
-        log.getChanges().getPermits().endGrant();
-      }
       log.dropKey(entry.listing, round);
     }
   }
@@ -137,7 +132,7 @@ final class ReleasedRounds {
   Offer createPlannedOffer(HeldKey held, long successorLogId, @Nullable StoredHead reserved) {
     Entry entry = requireNonNull(entries.get(held.getKey()));
     entry.successorLogId = successorLogId;
-    Offer.Builder builder = createUrgentOffer(entry).setPlanned(true);
+    Offer.Builder builder = createOffer(held.getListing()).setUrgent(true).setPlanned(true);
     KeyState state = held.getListing().getState();
     if (!hasSendWindow(successorLogId)) {
       return builder.build();
@@ -187,11 +182,6 @@ final class ReleasedRounds {
     }
   }
 
-  private Offer.Builder createUrgentOffer(Entry entry) {
-    entry.hasPermit = entry.hasPermit || log.getChanges().getPermits().tryGrant();
-    return createOffer(entry.listing).setUrgent(true).setAllowsHeadWrites(entry.hasPermit);
-  }
-
   Offer.Builder createOffer(LogKeyEntry listing) {
     checkInvariant(
         listing.isReleaseSaved(),
@@ -216,7 +206,7 @@ final class ReleasedRounds {
       return;
     }
     entry.successorLogId = successorLogId;
-    Offer.Builder builder = createUrgentOffer(entry);
+    Offer.Builder builder = createOffer(listing).setUrgent(true);
     if (successorLogId != entry.suppliedLogId && hasSendWindow(successorLogId)) {
       addRecords(listing, builder);
       recordSupply(entry, successorLogId, builder.build().getSerializedSize());

@@ -43,18 +43,12 @@ final class RepeatedEdits {
     }
   }
 
-  /**
-   * A promotion loses no write that was charged, so only the import of an export can hide one. An
-   * organization that the export lacks has an ordinary pause, in which only a job that was due
-   * before the import can be a repeated one.
-   */
+  /** A promotion loses no write that was charged, so only the import of an export can hide one. */
   private static boolean isImported(Transaction transaction, Job job) {
     Instant restoreTime = transaction.findLossyRestoreTime();
     return restoreTime != null
         && transaction.isRestored()
-        && job.getLastRunAtMillis() <= restoreTime.toEpochMilli()
-        && (transaction.isPausedByRestore()
-            || job.getNextRunAtMillis() <= restoreTime.toEpochMilli());
+        && job.getLastRunAtMillis() <= restoreTime.toEpochMilli();
   }
 
   /** Returns whether a repeated edit has had no run with the period of the next run. */

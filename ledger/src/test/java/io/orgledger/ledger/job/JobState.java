@@ -34,7 +34,6 @@ import java.util.TreeMap;
 final class JobState {
   Instant time;
   boolean paused;
-  boolean isPausedByRestore;
   int featureLevel = 3;
   Instant lossyRestoreTime;
 
@@ -59,7 +58,6 @@ final class JobState {
     copy.featureLevel = featureLevel;
     copy.restored = true;
     copy.paused = true;
-    copy.isPausedByRestore = true;
     return copy;
   }
 
@@ -234,9 +232,6 @@ final class JobState {
     }
     if (method.getName().equals("findLossyRestoreTime")) {
       return lossyRestoreTime;
-    }
-    if (method.getName().equals("isPausedByRestore")) {
-      return paused && isPausedByRestore;
     }
     if (method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, arguments);

@@ -35,6 +35,13 @@ final class FeatureLevelFaults {
     sampler = new Sampler(new SplittableRandom(world.getSeed()));
   }
 
+  /**
+   * Half of the seeds at the latest level put heads with records, like those that 0.3.0 has left.
+   */
+  static boolean savesRecordsInHeads(long seed) {
+    return Math.floorMod(seed, SEED_PERIOD) >= SEED_PERIOD - 2;
+  }
+
   /** Precedes the first replica. */
   void start(ProcessFaults processes) {
     int index = Math.floorMod(world.getSeed(), SEED_PERIOD);

@@ -51,7 +51,14 @@ public final class Simulation {
       world.setTraceSink(traceSink);
     }
     Sampler sampler = new Sampler(new SplittableRandom(world.getRandom().nextLong()));
-    SimulatedCluster cluster = SwarmSettings.createCluster(world, sampler);
+    SimulatedCluster cluster =
+        SwarmSettings.createCluster(
+            world,
+            sampler,
+            history ->
+                FeatureLevelFaults.savesRecordsInHeads(world.getSeed())
+                    ? history.withRecordsInHeads()
+                    : history);
     SwarmSettings.sampleStreams(cluster, sampler);
     Workload workload = new Workload(cluster, sampler);
     Map<Property, Long> ledgerCheckCounts = Map.of();

@@ -17,6 +17,7 @@ import io.orgledger.testkit.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 
 /** Draws the latencies and limits of a run, most of them small enough to be reached constantly. */
 final class SwarmSettings {
@@ -33,6 +34,11 @@ final class SwarmSettings {
   private SwarmSettings() {}
 
   static SimulatedCluster createCluster(SimulatedWorld world, Sampler sampler) {
+    return createCluster(world, sampler, UnaryOperator.identity());
+  }
+
+  static SimulatedCluster createCluster(
+      SimulatedWorld world, Sampler sampler, UnaryOperator<HistorySettings> changeHistory) {
     LatencyModel latency =
         sampler.sampleElement(
             List.of(LatencyModel.S3_STANDARD, LatencyModel.S3_EXPRESS, LONG_TAIL));
@@ -55,7 +61,7 @@ final class SwarmSettings {
                 /* memoryBytes= */ sampler.sampleMagnitude(6 << 20, 64 << 20));
     ClusterSettings settings =
         new ClusterSettings(
-            engine.withHistory(sampleHistory(sampler)),
+            engine.withHistory(changeHistory.apply(sampleHistory(sampler))),
             sampler.sampleBoolean(0.5)
                 ? ClusterSettings.DEFAULT.listInterval()
                 : sampler.sampleMillis(1000, 10_000),
@@ -129,7 +135,8 @@ final class SwarmSettings {
         fileBytes,
         /* stepBytes= */ fileBytes * sampler.sampleMagnitude(1, 8),
         /* mergeRunCount= */ sampler.sampleMagnitude(2, 5),
-        /* ingestDelayNanos= */ sampler.sampleMillis(2000, 8000).toNanos());
+        /* ingestDelayNanos= */ sampler.sampleMillis(2000, 8000).toNanos(),
+        /* savesRecordsInHeads= */ false);
   }
 
   private static LogSettings sampleLog(Sampler sampler) {

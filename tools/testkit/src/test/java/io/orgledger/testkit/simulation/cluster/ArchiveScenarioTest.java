@@ -30,6 +30,7 @@ import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.history.KeyPosition;
 import io.orgledger.internal.history.KeyRange;
 import io.orgledger.internal.history.PartitionCursor;
+import io.orgledger.internal.history.RetentionCache;
 import io.orgledger.internal.log.LogSettings;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.ChangeFile;
@@ -53,6 +54,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -77,7 +79,8 @@ class ArchiveScenarioTest {
           900,
           1800,
           3,
-          SECONDS.toNanos(2));
+          SECONDS.toNanos(2),
+          /* savesRecordsInHeads= */ false);
 
   private Scenario scenario;
 
@@ -176,7 +179,7 @@ class ArchiveScenarioTest {
 
   @Test
   void carriesRecordOfHeadIfSuccessorCrashesBeforeItsAcquire() {
-    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT.withRecordsInHeads());
     SimulatedReplica successor = scenario.startReplica("b");
     SimulatedReplica entryPoint = scenario.startReplica("c");
     scenario.saveWrites(holder, 1);
@@ -208,6 +211,18 @@ class ArchiveScenarioTest {
     assertThat(readRecords(KeyRange.ofTimes(savedTime, Long.MAX_VALUE)))
         .extracting(ChangeRecord::getVersion)
         .containsExactly(3L);
+  }
+
+  @Test
+  void savesNoRecordedWriteInHead() {
+    SimulatedReplica holder = startCluster(HistorySettings.DEFAULT);
+    SimulatedReplica successor = scenario.startReplica("b");
+    scenario.saveWrites(holder, 1);
+
+    holder.getProcess().crash();
+    scenario.saveWrites(successor, 1);
+
+    assertThat(scenario.getHead().getNewWriteCount()).as("rule 53: writes in the head").isZero();
   }
 
   @Test
@@ -399,9 +414,15 @@ class ArchiveScenarioTest {
         StoreFault.FAIL,
         Duration.ZERO);
     scenario.world.runFor(Duration.ofMinutes(5));
+    OptionalLong readersRetention =
+        runOnReader(
+            (store, callback) ->
+                new RetentionCache(scenario.cluster.getReaderProcess(), store)
+                    .readRetention(callback));
     scenario.store.heal();
     scenario.world.runFor(Duration.ofSeconds(20));
 
+    assertThat(readersRetention).isEmpty();
     assertThat(getManifest().getRunsList()).isNotEmpty();
     assertThat(readRecords(KeyRange.ofVersions(0, 2))).hasSize(2);
   }

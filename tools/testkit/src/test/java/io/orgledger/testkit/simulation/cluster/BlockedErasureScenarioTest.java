@@ -23,7 +23,8 @@ class BlockedErasureScenarioTest {
       Scenario.findKeys("c", "b", "a").findFirst().orElseThrow();
 
   private final Scenario scenario =
-      new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
+      new Scenario(
+          ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT.withRecordsInHeads()));
   private final SimulatedReplica crashing = scenario.startReplica("a");
   private final SimulatedReplica successor = scenario.startReplica("b");
   private final SimulatedReplica survivor = scenario.startReplica("c");

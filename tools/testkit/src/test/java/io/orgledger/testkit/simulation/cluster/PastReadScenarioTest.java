@@ -127,7 +127,10 @@ class PastReadScenarioTest {
 
   @Test
   void recordInHeadFollowsTimestampOfItsRequestWhileStoreClockIsBehind() {
-    scenario = new Scenario(ClusterSettings.DEFAULT.withHistory(ArchiveScenarioTest.SMALL_FILES));
+    scenario =
+        new Scenario(
+            ClusterSettings.DEFAULT.withHistory(
+                ArchiveScenarioTest.SMALL_FILES.withRecordsInHeads()));
     scenario.store.jumpClock(Duration.ofDays(-14));
     SimulatedReplica holder = scenario.startReplica("a");
     SimulatedReplica successor = scenario.startReplica("b");

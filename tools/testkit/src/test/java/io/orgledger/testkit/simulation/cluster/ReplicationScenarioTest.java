@@ -17,7 +17,6 @@ import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.StandbyOrigin;
-import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.Promotion;
 import io.orgledger.internal.standby.PromotionLosses;
@@ -49,7 +48,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Interleavings of a primary and its standby that random seeds do not reach. */
+/**
+ * Interleavings of a primary and its standby that random seeds do not reach. The replicas save
+ * writes in heads, as those of release 0.3.0 do.
+ */
 class ReplicationScenarioTest {
   private static final ClusterLink STANDBY_LINK =
       ClusterLink.newBuilder().setClusterId(1).addUrls("s3://standby/").build();
@@ -58,7 +60,9 @@ class ReplicationScenarioTest {
 
   private final Scenario scenario =
       new Scenario(
-          ClusterSettings.DEFAULT.withoutAttachments().withHistory(HistorySettings.DEFAULT));
+          ClusterSettings.DEFAULT
+              .withoutAttachments()
+              .withHistory(HistorySettings.DEFAULT.withRecordsInHeads()));
   private final SimulatedWorld world = scenario.world;
   private final SimulatedStore standby = world.createStore();
   private final ReplicationSettings settings;
@@ -112,7 +116,7 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void copiesKeysOnlyAfterDelayedHeadWriteThatFollowsSealedLog() {
+  void promotesWithHeadWriteThatLandsAfterFirstCopy() {
     SimulatedReplica taker = scenario.startReplica("b");
     world.runFor(POLL_INTERVAL);
     HeldRequest headPut = holdHeadPut(taker);
@@ -124,7 +128,7 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void copiesKeysOnlyAfterDelayedHeadWriteThatFollowsOffer() {
+  void promotesWithDelayedHeadWriteOfKeyThatOpenLogHasReleased() {
     String preferredName =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> "joiner-" + index)
@@ -132,19 +136,15 @@ class ReplicationScenarioTest {
             .findFirst()
             .orElseThrow();
     world.runFor(POLL_INTERVAL);
-    // The write arrives during the release, and so follows the offer.
+    // An offer would start the takeover before the write arrives.
     world
         .getNetwork()
-        .setDropFilter(
-            (source, target, message) -> {
-              if (message.getOwnership().getReservingGrantsCount() > 0) {
-                world.schedule(Duration.ofMillis(5).toNanos(), () -> scenario.submitWrite(holder));
-              }
-              return false;
-            });
+        .setDropFilter((source, target, message) -> message.getOwnership().getOffersCount() > 0);
     SimulatedReplica taker = scenario.cluster.startReplica(preferredName, preferredName);
     HeldRequest headPut = holdHeadPut(taker);
-    world.waitUntil(headPut::isCaptured, TIMEOUT);
+    world.waitUntil(() -> !holder.holdsKey(KEY), TIMEOUT);
+    scenario.submitWrite(taker);
+    scenario.waitUntil(headPut::isCaptured);
     blockHeadRequests("a");
 
     checkPromotionAfterDelayedPut(taker, headPut, LogState.LOG_STATE_OPEN);
@@ -165,7 +165,7 @@ class ReplicationScenarioTest {
             request.clientAddress().equals(replica.getAddress()) && request.isPut(HEAD_NAME));
   }
 
-  /** Seals the log of {@code taker} before the registration, and lands its put long after it. */
+  /** Seals the log of {@code taker} before the registration, and lands its put after the copy. */
   private void checkPromotionAfterDelayedPut(
       SimulatedReplica taker, HeldRequest headPut, LogState custodianState) {
     long custodianLogId = holder.getLogId();
@@ -174,55 +174,17 @@ class ReplicationScenarioTest {
     blockHeadRequests("c");
     scenario.startReplica("c");
     scenario.waitForLogState(taker.getLogId(), LogState.LOG_STATE_SEALED);
-    Replicator replicator = launchReplicator();
-    world.runFor(Duration.ofMinutes(2));
-    assertThat(replicator.getProgress().getPhase())
-        .as("rule 53: the phase")
-        .isEqualTo(Phase.PHASE_REGISTERED);
+    startReplicator();
+    assertThat(readStandbyVersion()).isEqualTo(1);
     headPut.release();
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+    world.runFor(POLL_INTERVAL);
     assertThat(scenario.audit.getRoot(custodianLogId).getState()).isEqualTo(custodianState);
 
-    scenario.store.heal();
-    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
+    Promotion.Report report = promoteStandby();
+
+    assertThat(report.origin().getIsLossy()).isFalse();
     assertThat(readStandbyVersion()).as("rule 53: the standby's version").isEqualTo(2);
-    assertThat(promoteStandby().origin().getIsLossy()).isFalse();
-  }
-
-  @Test
-  void savesNoWriteInHeadOfReplicaThatKnowsOfNoStandby() {
-    SimulatedReplica taker = scenario.startReplica("b");
-    startReplicator();
-    // Until its next poll, this replica knows as little as one that was fenced before the
-    // registration.
-    taker.setClusterRecord(recordBeforeRegistration);
-    holder.getProcess().crash();
-    scenario.saveWrites(taker, 1);
-
-    assertThat(scenario.getHead().getNewWriteCount()).as("rule 53: writes in the head").isZero();
-  }
-
-  @Test
-  void permitsNoHeadWriteInLogOfReplicaThatReadClusterBeforeRegistration() {
-    startReplicator();
-    SimulatedReplica joiner = scenario.cluster.startReplica("b", "b");
-    world.waitUntil(joiner::isReady, TIMEOUT);
-    world.runFor(Duration.ofMillis(500));
-
-    assertThat(scenario.audit.getRoot(joiner.getLogId()).getAllowsHeadWrites())
-        .as("rule 53: the root's permit")
-        .isFalse();
-  }
-
-  @Test
-  void copiesKeysOfStoppedFleet() {
-    world.runFor(POLL_INTERVAL.multipliedBy(2));
-    holder.drain(Duration.ofSeconds(5));
-    scenario.waitUntil(() -> !holder.getProcess().isAlive());
-
-    startReplicator();
-
-    assertThat(readStandbyVersion()).isEqualTo(1);
   }
 
   @Test
@@ -343,11 +305,6 @@ class ReplicationScenarioTest {
   }
 
   private void startReplicator() {
-    Replicator replicator = launchReplicator();
-    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
-  }
-
-  private Replicator launchReplicator() {
     SimulatedProcess process = world.startProcess("replicator");
     var replicator =
         new Replicator(
@@ -360,7 +317,7 @@ class ReplicationScenarioTest {
             /* onFrozen= */ () -> {},
             Assertions::fail);
     process.execute(replicator::start);
-    return replicator;
+    world.waitUntil(() -> Progress.isSeeded(replicator.getProgress()), TIMEOUT);
   }
 
   private Promotion.Report promoteStandby() {

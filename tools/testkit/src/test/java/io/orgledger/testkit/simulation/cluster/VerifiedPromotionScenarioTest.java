@@ -7,17 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.history.HistoryNames;
-import io.orgledger.internal.log.ExternalSealer;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.Interval;
-import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.standby.PrimaryProbe;
 import io.orgledger.internal.standby.Promotion.Report;
 import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
-import io.orgledger.internal.store.StoreClient;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -28,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A promotion with the primary loses nothing, or fails; if it can, before the fence. */
@@ -249,21 +245,6 @@ class VerifiedPromotionScenarioTest {
     Report report = scenario.expectPromotion(/* hasPrimary= */ false, PromotionLosses.NONE);
     assertThat(report.origin().getIsLossy()).isTrue();
     assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(2);
-  }
-
-  @Test
-  void refusesUnseededStandbyWhileSealedLogPermitsHeadWrites() {
-    long logId = scenario.holder.getLogId();
-    world.waitUntil(() -> primary.audit.getRoot(logId).getAllowsHeadWrites(), TIMEOUT);
-    scenario.holder.getProcess().crash();
-    SimulatedProcess sealer = world.startProcess("sealer");
-    var store = new StoreClient(sealer.getStore(), sealer, () -> true);
-    sealer.execute(
-        () -> new ExternalSealer(store, "test").sealLog(logId, () -> {}, Assertions::fail));
-    primary.waitForLogState(logId, LogState.LOG_STATE_SEALED);
-
-    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
-        .contains("has not had a copy of all keys", "was not fenced");
   }
 
   /** Such a log was trimmed below feature level 3. */
