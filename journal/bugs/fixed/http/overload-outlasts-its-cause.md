@@ -15,6 +15,6 @@ The holders then worked for callers who had left, and the backlog filled the hea
 - The Java client lets keys take turns, and keeps memory for other keys and replicas.
 - A saturated holder proposes its keys to a joiner at once, and the joiner takes them with up to 90% of its CPU.
 
-**Cost.** An overload of a second or two now causes refusals, where it caused only delay. A normal deploy at half of the capacity caused none. A holder in a large fleet is [still not protected](../../../decisions/http/send-windows.md#open).
+**Cost.** An overload of a second or two now causes refusals, where it caused only delay. A normal deploy at half of the capacity caused none. A burst on cold keys and a holder in a large fleet [remain weak](../../../decisions/http/send-windows.md#open).
 
 **Tests.** `RetriedOverloadScenarioTest` and `OverloadedServerTest`. All cases of the former failed without the fix, except `sendsQueuedForwardsAfterReceiptsWereLost`, which guards the window itself.
