@@ -66,7 +66,7 @@ class MigrateCommandTest {
     assertThat(migrate().path("orgs").asInt()).isEqualTo(1);
 
     deployment.startReplica();
-    assertThat(deployment.getMetric("feature_level")).isEqualTo(3);
+    assertThat(deployment.getMetric("feature_level")).isEqualTo(4);
   }
 
   @Test
