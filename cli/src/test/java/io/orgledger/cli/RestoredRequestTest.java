@@ -1,0 +1,112 @@
+package io.orgledger.cli;
+
+import static io.orgledger.cli.TestDeployment.expectJson;
+import static io.orgledger.cli.TestDeployment.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
+import io.orgledger.api.Replica;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.ledger.proto.CollectionAnswer;
+import io.orgledger.ledger.proto.CollectionResult;
+import io.orgledger.ledger.proto.Webhook;
+import io.orgledger.ledger.webhook.WebhookHandler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests that a client has prepared or sent before the restore of an export. */
+@Tag("slow")
+@Timeout(120)
+class RestoredRequestTest extends RestoreFixture {
+  private static final String INVOICE_PATH = "/v1/orgs/acme/invoices/i1";
+  private static final String TRANSACTIONS_PATH = "/v1/orgs/acme/transactions";
+  private static final String ADMIN_TOKEN = "test-admin-token";
+
+  private static final WebhookHandler DECLINING_PROVIDER =
+      new WebhookHandler() {
+        @Override
+        public CompletionStage<CollectionAnswer> collectInvoice(Outbox.Delivery<Webhook> delivery) {
+          return CompletableFuture.completedStage(
+              CollectionAnswer.newBuilder()
+                  .setResult(CollectionResult.COLLECTION_RESULT_DECLINED)
+                  .build());
+        }
+
+        @Override
+        public CompletionStage<Empty> sendJobWebhook(Outbox.Delivery<Webhook> delivery) {
+          return CompletableFuture.completedStage(Empty.INSTANCE);
+        }
+      };
+
+  @Test
+  @ExpectedFailure(message = "the result of a condition on a lost version")
+  void failsConditionOnLostVersion() throws Exception {
+    source.startReplica();
+    putPlan(source, "exported");
+    exportSource();
+    long lostVersion = putPlan(source, "lost");
+    expectJson(0, importBackup());
+    target.startReplica();
+    putPlan(target, "other");
+
+    JsonNode response =
+        target.requestJson(
+            "POST",
+            TRANSACTIONS_PATH,
+            "conditional",
+            "{'conditions':[{'name':'plan','entry_version':%d}],'operations':[{'type':'delete','name':'plan'}]}"
+                .formatted(lostVersion));
+
+    assertThat(response.path("code").asText())
+        .as("the result of a condition on a lost version: %s", response)
+        .isEqualTo("condition_failed");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the collections after the import")
+  void exportsIdOfCollectionThatRestoreHasKept() throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    source.requestJson(
+        "POST", "/v1/orgs/acme/invoices", "{'id':'i1','currency':'USD','lines':[{'amount':5}]}");
+    assertThat(sendCollect(source)).isOne();
+    waitUntil(
+        () -> source.requestJson("GET", INVOICE_PATH, "").path("status").asText().equals("open"));
+    expectJson(
+        0,
+        source.runCommand(
+            "restore", "--at-version=1", "--admin-token=" + ADMIN_TOKEN, "--json", "acme"));
+    assertThat(sendCollect(source)).isOne();
+
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica(DECLINING_PROVIDER);
+
+    assertThat(sendCollect(target)).as("the collections after the import").isOne();
+  }
+
+  /**
+   * Sends {@code collect} with a constant idempotency key, and returns the invoice's collection
+   * count.
+   */
+  private static int sendCollect(TestDeployment deployment) throws Exception {
+    deployment.requestJson("POST", INVOICE_PATH + "/collect", "collect", "");
+    return deployment.requestJson("GET", INVOICE_PATH, "").requiredAt("/collection/count").asInt();
+  }
+
+  /** Returns the entry's new version. */
+  private static long putPlan(TestDeployment deployment, String plan) throws Exception {
+    deployment.requestJson(
+        "POST",
+        TRANSACTIONS_PATH,
+        plan,
+        "{'operations':[{'type':'put','name':'plan','value':'%s'}]}".formatted(plan));
+    JsonNode entry = deployment.requestJson("GET", "/v1/orgs/acme/entries/plan", "");
+    assertThat(entry.required("value").asText()).isEqualTo(plan);
+    return entry.required("entry_version").asLong();
+  }
+}

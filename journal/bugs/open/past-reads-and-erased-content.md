@@ -1,0 +1,44 @@
+# Wrong past reads, and content that outlasts an erasure (open)
+
+Independent testers, all models, showed these on real processes of 0.3.0. No fix has been tried. Each test is an expected failure.
+
+## Wrong answers
+
+Most have one cause: the ledger infers its facts from differences of entries, and a command does not record them.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| After a restore, an invoice lists too few events | `InvoiceEvents` assigns them to the kept invoice, and skips its check of the sum | `InvoiceEventListingTest` |
+| A corrected invoice lists a deferred event | `BillingStep` infers the deferral from the line's latest time | `InvoiceEventListingTest` |
+| Two replacements list the same event | `InvoiceEvents` matches voided lines by their values | `InvoiceEventListingTest` |
+| A large invoice run appears as an event | `RecordedEvents` reads an unknown old value as 0 | `IncompleteRecordTest` |
+| The feed omits a removed invoice | `Difference` drops an invoice with no new and an unknown old value | `IncompleteRecordTest` |
+| A scan omits the records before a gap | `KeyRead` reports the gap without the page's earlier records | `HistoryGapScenarioTest` |
+| Windows lose imported usage | `UsageWindows` assumes that no earlier version has later usage | `ImportedHistoryTest` |
+| A first invoice's events get 410 | An import's version is dated at the first takeover | `ImportedHistoryTest` |
+| A page is malformed JSON | The holder does not validate `properties`, and `ChangeJson` copies them | `MalformedPropertiesTest` |
+| The manual's query omits imported invoices | An import has no record | `ImportedInvoiceExportTest`, on the query's input |
+| That query changes identifiers, or fails | `read_json` infers the types; the query needs `columns` | None: the build has no DuckDB |
+
+## Leaks
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| The feed returns erased content | `PartitionRead` hides only the erasures that a manifest has | `ErasedContentScenarioTest` |
+| A promotion completes an erasure early | The head completes it, while the archive's erasure is skipped | `ErasedContentScenarioTest` |
+| A restored zonal bucket keeps content | `LogChecker` lists zonal buckets only for retired logs | `ErasedContentScenarioTest` |
+| A rejected restore's record has content | `SavedRejections` records the input | `ErasedRecordTest` |
+| A receiver's record has the sender's entry name | The credit's input is the whole request | `ErasedRecordTest` |
+| Soft delete keeps content | The retry of the refused deletion gets 404, which counts as deleted | `SoftDeletionTest`, without the start-up probe |
+| `explain` names other keys | `ObjectNames.findKey` lacks the markers under `paused/` and `due/` | `MarkerProblemTest` |
+| A receiver cannot be erased | `clearKey` writes every receipt again | `ReceiptErasureTest` |
+
+## What other fixes have left
+
+Their developers, models, noticed these.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| A condition on a lost version matches another value | Versions repeat after a loss | `RestoredRequestTest`, for the restore of an export |
+| A resent `collect` starts a second collection after an import | An export omits all undone ids | `RestoredRequestTest` |
+| An accepted zonal loss drops one side of a transfer | A message does not wait for a root | `ZonalTransferLossScenarioTest`. The store audit allows no dropped write, so it checks only that the credit is saved while no root has the debit |

@@ -1,0 +1,116 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.Query;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.stream.StreamSettings;
+import io.orgledger.testkit.simulation.SimulatedWorld;
+import io.orgledger.testkit.simulation.SimulatedZones;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An accepted loss drops the writes that only zonal buckets have, so no other log may depend on
+ * them. Replica a holds the sender, on a zonal stream; b holds the receiver, without a stream.
+ */
+class ZonalTransferLossScenarioTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String SENDER =
+      Scenario.findKeys("a", "b").skip(50).findFirst().orElseThrow();
+  private static final String RECEIVER = Scenario.findKeys("b", "a").findFirst().orElseThrow();
+  private static final Command<Long, Long> ADD =
+      Command.of(
+          "add",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, amount) -> transaction.add("balance", amount));
+  private static final Command<Long, String> TRANSFER =
+      Command.of(
+          "transfer",
+          1,
+          Codec.LONG,
+          Codec.STRING,
+          (transaction, amount) -> {
+            transaction.add("balance", -amount);
+            return transaction.send(RECEIVER, ADD, amount);
+          });
+  private static final Query<Empty, Long> BALANCE =
+      Query.of("balance", 1, Codec.EMPTY, Codec.LONG, (view, none) -> view.getLong("balance"));
+
+  private final Scenario scenario =
+      new Scenario(ClusterSettings.DEFAULT.withStream(StreamSettings.forZone("zone")));
+  private final SimulatedWorld world = scenario.world;
+
+  @Test
+  @ExpectedFailure(message = "would drop the debit of a saved credit")
+  void savesCreditOnlyOnceRootHasDebit() {
+    scenario.cluster.setOtherApplication(
+        Application.newBuilder()
+            .addCommand(ADD)
+            .addCommand(TRANSFER)
+            .addQuery(BALANCE)
+            .addMessage(ADD, (transaction, key, amount, code) -> assertThat(code).isNull())
+            .build());
+    world.getZones().setSelector(address -> SimulatedZones.FIRST_SET);
+    SimulatedReplica senderHolder = scenario.startReplica("a");
+    scenario.cluster.setReplicaSettings(ClusterSettings::withoutAttachments);
+    SimulatedReplica receiverHolder = scenario.startReplica("b");
+    saveWrite(senderHolder, SENDER, ADD, 100);
+    saveWrite(receiverHolder, RECEIVER, ADD, 0);
+    long logId = senderHolder.getLogId();
+    writeUntil(
+        senderHolder, () -> scenario.audit.getRoot(logId).getAttachment().getZonalSetId() != 0);
+    long sequence = scenario.audit.getRoot(logId).getSequence();
+    writeUntil(senderHolder, () -> scenario.audit.getRoot(logId).getSequence() > sequence + 1);
+
+    long debitVersion = saveWrite(senderHolder, SENDER, TRANSFER, 5);
+    writeUntil(senderHolder, () -> readBalance(receiverHolder, RECEIVER) == 5);
+
+    assertThat(scenario.audit.getRoot(receiverHolder.getLogId()).hasAttachment()).isFalse();
+    assertThat(scenario.audit.isOnlyZonal(SENDER, debitVersion))
+        .as("an accepted loss would drop the debit of a saved credit")
+        .isFalse();
+  }
+
+  private void writeUntil(SimulatedReplica replica, BooleanSupplier condition) {
+    long deadlineNanos = world.getNanos() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(world.getNanos()).as("the time of the wait").isLessThan(deadlineNanos);
+      scenario.saveWrites(replica, 1);
+    }
+  }
+
+  /** Returns the version of the write. */
+  private long saveWrite(
+      SimulatedReplica replica, String key, Command<Long, ?> command, long amount) {
+    Request request =
+        Messages.encodeWrite(Write.of(key, RequestId.of(command.getName()), command, amount));
+    Response response = submitRequest(replica, request);
+    assertThat(response.getStatus()).isEqualTo(Response.Status.STATUS_SAVED);
+    return response.getVersion();
+  }
+
+  private long readBalance(SimulatedReplica replica, String key) {
+    Response response = submitRequest(replica, Messages.encodeQuery(key, BALANCE, Empty.INSTANCE));
+    return Messages.decodeQueryResult(response, Codec.LONG).requireValue();
+  }
+
+  private Response submitRequest(SimulatedReplica replica, Request request) {
+    Call call =
+        scenario.cluster.submitRequest(
+            replica, request.getOperation(), request, Scenario.TIMEOUT, response -> {});
+    return scenario.waitForResponse(call).getResponse();
+  }
+}
