@@ -252,6 +252,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`lossless true` lacked the organizations of an interrupted import](fixed/operations/lossless-promotion-lacks-import.md)
 - [A failed promotion left neither cluster serving](fixed/operations/failed-promotion-fences-primary.md)
 - [A deleted manifest of a standby lost writes or changes silently](fixed/operations/deleted-standby-manifest.md)
+- [A replica that rejoined behind the fence failed a promotion](fixed/operations/late-member-fails-promotion.md)
 - [`lossless true` with an organization that was damaged in the standby](fixed/operations/damaged-standby-promotes-as-lossless.md)
 - [A replaced primary ran beside its successor](fixed/operations/replaced-primary-starts-again.md)
 - [`get` and `export` read a replaced primary without an error](fixed/operations/replaced-primary-serves-reads.md)

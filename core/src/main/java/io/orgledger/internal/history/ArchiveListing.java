@@ -42,6 +42,14 @@ public final class ArchiveListing {
         listing -> callback.accept(new ArchiveListing(listing)));
   }
 
+  /** Returns this listing without the members whose logs are not in {@code logIds}. */
+  public ArchiveListing retainMembers(List<Long> logIds) {
+    Set<Long> memberLogIds = new TreeSet<>(logIds);
+    memberLogIds.retainAll(listing.memberLogIds());
+    return new ArchiveListing(
+        new IntervalListing(listing.intervals(), memberLogIds, listing.maxTime()));
+  }
+
   /** Returns the latest time of an interval object, or 0. */
   public long getLatestTime() {
     return listing.maxTime();

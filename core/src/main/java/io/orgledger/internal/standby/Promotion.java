@@ -218,7 +218,7 @@ public final class Promotion {
             readLatestTime(
                 latestTime ->
                     new Shipper(replication, ReplicationSettings.ALL_PARTITIONS)
-                        .shipAll(latestTime, () -> freeze.accept(latestTime))));
+                        .shipAll(logIds, latestTime, () -> freeze.accept(latestTime))));
   }
 
   private void readLatestTime(LongConsumer callback) {

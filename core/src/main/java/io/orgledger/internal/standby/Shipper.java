@@ -85,8 +85,13 @@ final class Shipper {
         });
   }
 
-  /** Ships until the cut is at {@code latestTime}, which follows all records, or is frozen. */
-  void shipAll(long latestTime, Runnable onShipped) {
+  /**
+   * Ships until the cut is at {@code latestTime}, which follows all records, or is frozen.
+   *
+   * @param sealedLogIds the members at the fence. A later one never opens its log (safety rule 56),
+   *     and so gets no end marker
+   */
+  void shipAll(List<Long> sealedLogIds, long latestTime, Runnable onShipped) {
     StandbyProgress progress = replication.getProgress();
     if (Progress.getCutTime(progress) >= latestTime || Progress.isFrozen(progress)) {
       onShipped.run();
@@ -94,7 +99,7 @@ final class Shipper {
     }
     var failure =
         new CopyFailure(/* isTransient= */ true, "the archive lacks the end of a sealed log");
-    Runnable repeat = () -> shipAll(latestTime, onShipped);
+    Runnable repeat = () -> shipAll(sealedLogIds, latestTime, onShipped);
     ArchiveListing.loadFinal(
         primary,
         latestTime,
@@ -103,7 +108,8 @@ final class Shipper {
                 replication.scheduler,
                 writers.keySet(),
                 writers.size(),
-                (partition, onDone) -> shipPartition(partition, listing, onDone),
+                (partition, onDone) ->
+                    shipPartition(partition, listing.retainMembers(sealedLogIds), onDone),
                 () ->
                     replication.handleFailure(
                         "ship the last records",

@@ -5,16 +5,19 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.StandbyScenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.standby.PrimaryProbe;
+import io.orgledger.internal.standby.Promotion;
 import io.orgledger.internal.standby.Promotion.Report;
 import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -61,6 +64,26 @@ class VerifiedPromotionScenarioTest {
         .doesNotContain("was not fenced");
 
     assertLosslessWithoutHistory();
+  }
+
+  /** A sealed replica rejoins: it puts a member object, finds the fence, and exits. */
+  @Test
+  void finishesAfterMemberJoinsBehindFence() {
+    saveUnshippedWrites();
+    primary.saveWrites(scenario.holder, 1);
+    String rootName = ObjectNames.getRootName(scenario.holder.getLogId());
+    String memberName = ObjectNames.MEMBER_PREFIX + ObjectNames.formatLogId(1) + ".2.YQ.YQ";
+    primary.runAtRequest(
+        request -> request.isPut(rootName) && request.clientAddress().startsWith("standby-"),
+        0,
+        () -> primary.store.getObjects().put(memberName, new Found(ByteString.EMPTY, "joined")));
+
+    Promotion.Report report =
+        scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE);
+
+    assertThat(primary.store.getObjects()).containsKey(memberName);
+    assertThat(report.origin().getIsLossy()).isFalse();
+    assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(primary.audit.getSavedVersion(KEY));
   }
 
   @Test
