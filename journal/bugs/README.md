@@ -4,6 +4,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
+- [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [After one import, an edit in any later pause failed a new job](open/paused-edit-fails-job-after-old-import.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
