@@ -58,6 +58,17 @@ class AcceptedLossScenarioTest {
     assertThat(scenario.audit.getArchive().getTime(BUSY_KEY, version)).isPositive();
   }
 
+  /** A periodic root can coincide with the end of an interval, and so hide a missing wait. */
+  @Test
+  void archivesWriteOnlyAfterSlowRoot() {
+    scenario.store.addRule(
+        request -> request.isPut(ObjectNames.getRootName(replica.getLogId())),
+        StoreFault.NONE,
+        Duration.ofMillis(500));
+
+    archivesWriteOnlyOnceRootHasIt();
+  }
+
   @Test
   void endsCustodyOnlyOnceRootHasAcquire() {
     String key = Scenario.findKeys("b", "a").findFirst().orElseThrow();
