@@ -9,7 +9,7 @@ and c seals the log of b but cannot put the head. A standby then registers. The 
   If the standby follows meanwhile, after `promote --require-primary`, or with `lossy` before the loss of the primary.
   If it does not, once `replicate` reports its wait, or after FOLLOW_TIMEOUT_S. The standby must then follow once a replica runs.
   With `drained`, c drains in that case, and the put lands after `promote --require-primary`, unless that refuses.
-A run in which the put saves no write is a harness failure. With --control, the put lands and c takes the key
+If the put neither saves nor acknowledges the write, the standby must lack it too. With --control, the put lands and c takes the key
 before the standby registers.
 """
 import http.client
@@ -159,6 +159,11 @@ def poll_following(replicator, timeout_s, stops_at_wait_report=False):
     return is_following(replicator)
 
 
+def has_flag(command, flag):
+    """Returns whether the release under test has the flag."""
+    return flag in subprocess.run([LAUNCHER, command, "--help"], env=ENVIRONMENT, capture_output=True, text=True).stdout
+
+
 def run_scenario(directory):
     """Returns the expected total, and that of the promoted standby."""
     primary, standby = Cluster(directory, "east"), Cluster(directory, "west")
@@ -198,9 +203,7 @@ def run_scenario(directory):
         if not IS_LOSSY:
             return standby.run_command("promote", "--json", "--require-primary")
         primary.store.kill_process()
-        # Release 0.3.0 has no --primary-lost.
-        usage = subprocess.run([LAUNCHER, "promote", "--help"], env=ENVIRONMENT, capture_output=True, text=True).stdout
-        return standby.run_command("promote", "--json", *(["--primary-lost"] if "--primary-lost" in usage else []))
+        return standby.run_command("promote", "--json", *(["--primary-lost"] if has_flag("promote", "--primary-lost") else []))
 
     if IS_CONTROL:
         release_put()
@@ -229,11 +232,11 @@ def run_scenario(directory):
     taker.kill_process()
     send_request(primary.port, "DELETE", fault_path)
     wait_until(lambda: statuses, 10, "the response of b")
-    stored_total = get_total(primary.run_command("get", org))
+    get_flags = ["--allow-replaced"] if has_flag("get", "--allow-replaced") else []
+    stored_total = get_total(primary.run_command("get", org, *get_flags))
     print(f"response of b: {statuses[0]}; total in the primary's store: {stored_total}")
     is_acknowledged = statuses[0] in ("saved", "duplicate")
-    if not is_acknowledged and stored_total != 101:
-        raise RuntimeError("the head put saved no write, so this run checks nothing")
+    expected_total = 101 if is_acknowledged else stored_total
 
     if not report and not follows_before_put and not poll_following(replicator, 10):
         recoverer = primary.start_replica("d")
@@ -243,7 +246,7 @@ def run_scenario(directory):
     print(report)
     if report["lossless"] == IS_LOSSY:
         raise RuntimeError(f"expected lossless={not IS_LOSSY}")
-    return 101, get_total(send_request(standby.start_replica("a").port, "GET", f"/v1/orgs/{org}/usage"))
+    return expected_total, get_total(send_request(standby.start_replica("a").port, "GET", f"/v1/orgs/{org}/usage"))
 
 
 def main():
