@@ -39,6 +39,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Erased content stayed in a bucket that was declared destroyed](fixed/commit/erased-content-in-declared-bucket.md)
 - [A declaration of two destroyed buckets lost writes that followed it](fixed/commit/declaration-covers-later-writes.md)
 - [After an accepted zonal loss, an invoice repeated a number, and was paid for more than its charge](fixed/commit/accepted-loss-raises-no-epoch.md)
+- [After an accepted zonal loss, later transfers were never credited](fixed/commit/accepted-loss-blocks-transfers.md)
 - [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
 - [After an accepted zonal loss, a lossless promotion lost later writes](fixed/commit/accepted-loss-repeats-archived-versions.md)
 - [One batch over many keys stopped every replica](fixed/commit/batch-stalls-protocol-thread.md)
@@ -250,6 +251,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
 - [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
 - [`promote --require-primary` finished a lossy promotion](fixed/operations/repeated-promotion-stays-lossy.md)
+- [A delayed copy of a key left its writes out of a promoted feed](fixed/operations/late-copy-after-incomplete-promotion.md)
 - [`lossless true` lacked the organizations of an interrupted import](fixed/operations/lossless-promotion-lacks-import.md)
 - [A failed promotion left neither cluster serving](fixed/operations/failed-promotion-fences-primary.md)
 - [A deleted manifest of a standby lost writes or changes silently](fixed/operations/deleted-standby-manifest.md)

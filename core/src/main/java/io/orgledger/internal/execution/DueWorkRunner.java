@@ -7,6 +7,7 @@ import io.orgledger.internal.execution.OperationRunner.Outcome;
 import io.orgledger.internal.execution.OutboxQueues.Front;
 import io.orgledger.internal.execution.TimeIndex.Position;
 import io.orgledger.internal.page.PagePins;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
@@ -82,7 +83,11 @@ final class DueWorkRunner {
       }
       if (dispatcher.requestGrant(key, entry)) {
         Runnable afterSave = startAttempt(transaction, state, due.id(), entry, round, submitter);
-        return createSavedOutcome(round, state, afterSave);
+        // The receiver of a message drops the receipts of those that the attempt calls completed.
+        return new Completed(
+            createSavedResponse(round, state),
+            afterSave,
+            /* needsRegionalSave= */ entry.getOutbox().equals(MessageTable.OUTBOX_NAME));
       }
       awaitsPermit = true;
     }
@@ -93,15 +98,15 @@ final class DueWorkRunner {
               .setQueueRank(selection.missingRank())
               .build());
       transaction.applyBookkeeping();
-      return createSavedOutcome(round, state, null);
+      return createSavedOutcome(round, state);
     }
     if (timer != null && timers.canFire(transaction, timer)) {
       return timers.fire(transaction, timer, selection.mayWait(), pins)
-          ? createSavedOutcome(round, state, null)
+          ? createSavedOutcome(round, state)
           : Outcomes.PAGE_MISS;
     }
     if (restartLatestDelay(transaction, state)) {
-      return createSavedOutcome(round, state, null);
+      return createSavedOutcome(round, state);
     }
     if (selection.lastWaitingTimer() != null) {
       releaseCheckMillis =
@@ -159,10 +164,12 @@ final class DueWorkRunner {
         attempt, cluster.causalFloor().orderWritesAfter(state.getChangeTime(), submitter));
   }
 
-  private static Completed createSavedOutcome(
-      long round, KeyState state, @Nullable Runnable afterSave) {
-    return new Completed(
-        Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()).build(), afterSave);
+  private static Completed createSavedOutcome(long round, KeyState state) {
+    return new Completed(createSavedResponse(round, state), null);
+  }
+
+  private static Response createSavedResponse(long round, KeyState state) {
+    return Outcomes.newResponse(Status.STATUS_SAVED, round, state.getVersion()).build();
   }
 
   /**

@@ -26,6 +26,9 @@ final class OutcomeCommitter {
   /** An idle key's older jobs depend on its entry in the due index (safety rule 64). */
   private static final long INDEX_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Bounds the rate of the roots that the attempts of messages cause on a zonal stream. */
+  private static final long ATTEMPT_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
   private final Scheduler scheduler;
   private final LogWriter log;
   private final Router router;
@@ -65,6 +68,9 @@ final class OutcomeCommitter {
     }
     if (status == Status.STATUS_SAVED && DueIndex.isIndexKey(held.getKey())) {
       log.appendWrite(listing, () -> log.runAfterRegionalSave(INDEX_ROOT_DELAY_NANOS, answer));
+      onWrite.accept(held, nowNanos);
+    } else if (outcome.needsRegionalSave()) {
+      log.appendWrite(listing, () -> log.runAfterRegionalSave(ATTEMPT_ROOT_DELAY_NANOS, answer));
       onWrite.accept(held, nowNanos);
     } else if (status == Status.STATUS_SAVED) {
       log.appendWrite(listing, answer);

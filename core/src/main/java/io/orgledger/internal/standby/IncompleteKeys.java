@@ -1,9 +1,11 @@
 package io.orgledger.internal.standby;
 
+import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.history.LostRecordRemover;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.store.ObjectNames;
@@ -14,6 +16,8 @@ import io.orgledger.internal.store.StoreClient;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the archive of a standby agree with the keys that lack writes before the frozen cut. The
@@ -41,7 +45,7 @@ final class IncompleteKeys {
         replication.scheduler,
         keys,
         HEAD_CONCURRENCY,
-        this::readVersion,
+        this::readFinalVersion,
         () ->
             ConcurrentTasks.runAll(
                 replication.scheduler,
@@ -51,21 +55,48 @@ final class IncompleteKeys {
                 onRemoved));
   }
 
-  private void readVersion(String key, Runnable onRead) {
+  /** Records the version of {@code key} once no replicator can change it. */
+  private void readFinalVersion(String key, Runnable onRead) {
     store.get(
         GetRequest.of(ObjectNames.getHeadName(key)),
         result -> {
+          StoredHead stored;
           try {
-            long version =
-                result instanceof Found found ? StoredHead.decode(key, found).getBaseVersion() : 0;
-            versionsByPartition
-                .computeIfAbsent(HistoryNames.getPartition(key), unused -> new TreeMap<>())
-                .put(key, version);
+            stored = result instanceof Found found ? StoredHead.decode(key, found) : null;
           } catch (CorruptObjectException reportedByFsck) {
             // The key accepts no write, and so repeats no version.
+            onRead.run();
+            return;
           }
+          if (stored == null || (stored.head().getIsReplicated() && !stored.head().getIsFinal())) {
+            putFinalHead(key, stored, () -> readFinalVersion(key, onRead));
+            return;
+          }
+          versionsByPartition
+              .computeIfAbsent(HistoryNames.getPartition(key), unused -> new TreeMap<>())
+              .put(key, stored.getBaseVersion());
           onRead.run();
         });
+  }
+
+  /** Fences delayed puts and running replicators. An absent key gets a head without a state. */
+  private void putFinalHead(String key, @Nullable StoredHead stored, Runnable onAnswered) {
+    Head previous =
+        stored == null ? Head.newBuilder().setIdsHaveRounds(true).build() : stored.head();
+    RandomGenerator random = replication.scheduler.getRandom();
+    new HeadStore(store, random)
+        .replicateKey(
+            stored,
+            previous,
+            Head.newBuilder()
+                .setKey(key)
+                .setRound(Math.max(previous.getRound() + 1, replication.scheduler.getWallMillis()))
+                .setNonce(random.nextLong())
+                .setHasMarker(previous.getHasMarker())
+                .setSnapshot(previous.getSnapshot())
+                .setIsFinal(true),
+            previous.getIdle().getWakeMillis(),
+            unused -> onAnswered.run());
   }
 
   private void rewritePartition(int partition, Runnable onRewritten) {

@@ -116,6 +116,11 @@ final class KeyRound implements Uploader.LogConfirmation {
             replication.fail(PROMOTED_FAILURE);
             return;
           }
+          if (source.getIsFinal()) {
+            // Safety rule 63.
+            end(new Damaged("a promotion has accepted the loss of its later versions"));
+            return;
+          }
           // As for an import. No earlier attempt has copied pages under the same names.
           round = Math.max(source.getRound() + 1, replication.scheduler.getWallMillis());
           hasMarker = source.getHasMarker();
