@@ -181,10 +181,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: library
 
-- [The Java client reported `unknown` for a write that was not applied](fixed/library/client-retries-at-deadline.md)
-- [After an incomplete promotion, new transfers were debited and never credited](fixed/library/lost-sender-repeats-sequences.md)
-- [`orgledger jobs` filled the heap of an embedding application](fixed/library/pending-work-listing-exhausts-heap.md)
-- [A refused answer was dropped, and its webhook was sent again](fixed/library/refused-answer-dropped.md)
 - [`advanceClock` parks an entry whose handler succeeds](fixed/library/advance-clock-parks-entry.md)
 - [`advanceClock` did not do what its Javadoc said](fixed/library/advance-clock.md)
 - [A blocking request hash was not quarantined](fixed/library/alias-hash-not-quarantined.md)
@@ -192,7 +188,9 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A callback pool whose rejection policy blocks deadlocked](fixed/library/blocking-executor-deadlocks.md)
 - [Callback threads lacked the class loader of the application](fixed/library/callback-class-loader.md)
 - [The Java client stayed on a cut-off replica](fixed/library/client-ignores-healthy-seed.md)
+- [The Java client refused a large write of a key with a small backlog](fixed/library/client-refuses-large-write-of-busy-key.md)
 - [The Java client repeated reads whose response was in transit](fixed/library/client-repeats-large-reads.md)
+- [The Java client reported `unknown` for a write that was not applied](fixed/library/client-retries-at-deadline.md)
 - [The Java client hid `too_many_keys`](fixed/library/client-retries-too-many-keys.md)
 - [`close` waited for a start whose store did not answer](fixed/library/close-waits-for-blocked-start.md)
 - [Commands whose names have the same hash code were duplicates](fixed/library/command-name-hash-collision.md)
@@ -209,8 +207,11 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A replica that was cut off dropped a late payment](fixed/library/late-answer-dropped.md)
 - [A late payment was dropped on a key at its size limit](fixed/library/late-answer-on-full-key.md)
 - [Results of writes after `close` left a serial executor](fixed/library/late-result-leaves-serial-executor.md)
+- [After an incomplete promotion, new transfers were debited and never credited](fixed/library/lost-sender-repeats-sequences.md)
+- [`orgledger jobs` filled the heap of an embedding application](fixed/library/pending-work-listing-exhausts-heap.md)
 - [A quarantine reordered jobs](fixed/library/quarantine-reorders-jobs.md)
 - [An item under a command's new name did not stop 0ae465f](fixed/library/quarantine-under-new-name.md)
+- [A refused answer was dropped, and its webhook was sent again](fixed/library/refused-answer-dropped.md)
 - [Renaming a command lifted its quarantine](fixed/library/rename-lifts-quarantine.md)
 - [A resumed holder ran a quarantined timer](fixed/library/resumed-holder-runs-quarantined-command.md)
 - [A reused array changed a pending write](fixed/library/reused-array-changes-write.md)

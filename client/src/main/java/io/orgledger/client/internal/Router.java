@@ -109,7 +109,7 @@ final class Router {
     if (backlog.getBacklogNanos(nowNanos) < SLOW_CALL_NANOS) {
       return false;
     }
-    long keyBytes = backlog.countCalls(call.keyHash) * call.getHeapBytes();
+    long keyBytes = backlog.getHeapBytes(call.keyHash);
     return calls.exceedsShare(keyBytes, /* shareCount= */ Integer.MAX_VALUE)
         || calls.exceedsShare(
             backlog.getHeapBytes(), Math.max(1, view.getCandidateReplicas().size()));

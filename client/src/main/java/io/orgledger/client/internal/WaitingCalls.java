@@ -14,10 +14,15 @@ import java.util.Queue;
  * call.
  */
 final class WaitingCalls {
-  private final Map<Long, Queue<Call>> queuesByKeyHash = new HashMap<>();
-  private final Queue<Queue<Call>> queues = new ArrayDeque<>();
+  private final Map<Long, KeyQueue> queuesByKeyHash = new HashMap<>();
+  private final Queue<KeyQueue> queues = new ArrayDeque<>();
   private long heapBytes;
   private long startNanos;
+
+  private static final class KeyQueue {
+    final Queue<Call> calls = new ArrayDeque<>(1);
+    long heapBytes;
+  }
 
   boolean isEmpty() {
     return queues.isEmpty();
@@ -27,9 +32,9 @@ final class WaitingCalls {
     return heapBytes;
   }
 
-  int countCalls(long keyHash) {
-    Queue<Call> queue = queuesByKeyHash.get(keyHash);
-    return queue == null ? 0 : queue.size();
+  long getHeapBytes(long keyHash) {
+    KeyQueue queue = queuesByKeyHash.get(keyHash);
+    return queue == null ? 0 : queue.heapBytes;
   }
 
   /** Returns for how long there have been waiting calls without an interruption. */
@@ -39,20 +44,21 @@ final class WaitingCalls {
 
   void addCall(Call call, long nowNanos) {
     startNanos = isEmpty() ? nowNanos : startNanos;
-    Queue<Call> queue =
-        queuesByKeyHash.computeIfAbsent(call.keyHash, unused -> new ArrayDeque<>(1));
-    if (queue.isEmpty()) {
+    KeyQueue queue = queuesByKeyHash.computeIfAbsent(call.keyHash, unused -> new KeyQueue());
+    if (queue.calls.isEmpty()) {
       queues.add(queue);
     }
-    queue.add(call);
+    queue.calls.add(call);
+    queue.heapBytes += call.getHeapBytes();
     call.queuedNanos = nowNanos;
     heapBytes += call.getHeapBytes();
   }
 
   Call removeCall() {
-    Queue<Call> queue = queues.remove();
-    Call call = requireNonNull(queue.poll());
-    if (queue.isEmpty()) {
+    KeyQueue queue = queues.remove();
+    Call call = requireNonNull(queue.calls.poll());
+    queue.heapBytes -= call.getHeapBytes();
+    if (queue.calls.isEmpty()) {
       queuesByKeyHash.remove(call.keyHash);
     } else {
       queues.add(queue);

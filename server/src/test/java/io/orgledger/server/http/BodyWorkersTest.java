@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,23 @@ class BodyWorkersTest {
       pacedWorkers.runHandler(100_000, /* isBatch= */ false, handler, () -> {});
       assertThat(pauses.take()).isZero();
     }
+  }
+
+  @Test
+  void pausesInRealTimeByDefault() throws Exception {
+    var nextStartNanos = new CompletableFuture<Long>();
+    long startNanos = System.nanoTime();
+    Runnable handler =
+        () -> {
+          LockSupport.parkNanos(40_000_000);
+          workers.recordSmallRequest();
+        };
+
+    workers.runHandler(100_000, /* isBatch= */ false, handler, () -> {});
+    workers.runHandler(
+        100_000, /* isBatch= */ false, () -> nextStartNanos.complete(System.nanoTime()), () -> {});
+
+    assertThat(nextStartNanos.get() - startNanos).isGreaterThan(250_000_000);
   }
 
   @Test

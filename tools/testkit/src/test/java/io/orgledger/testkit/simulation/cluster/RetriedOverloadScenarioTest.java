@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.cluster;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -111,6 +112,24 @@ class RetriedOverloadScenarioTest {
     world.runFor(Duration.ofSeconds(8));
 
     assertThat(others.latencies).hasSize(250).allMatch(millis -> millis < 1500);
+  }
+
+  @Test
+  void savesLargeWriteOfKeyWhoseBacklogIsWithinItsShare() {
+    String key = SLOW_KEYS.get(0);
+    for (int index = 0; index < 2500; index++) {
+      client.submitRequest(createRequest(key), Duration.ofSeconds(30), response -> {});
+    }
+    world.runFor(Duration.ofMillis(1100));
+    List<Response> responses = new ArrayList<>();
+
+    // The command ignores its input.
+    Request large =
+        createRequest(key).toBuilder().setInput(ByteString.copyFrom(new byte[100_000])).build();
+    client.submitRequest(large, Duration.ofSeconds(30), responses::add);
+    world.waitUntil(() -> !responses.isEmpty(), Duration.ofSeconds(31));
+
+    assertThat(responses).extracting(Response::getErrorCode).containsExactly("");
   }
 
   @Test
