@@ -1,0 +1,107 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.api.Application;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
+import io.orgledger.api.Empty;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.execution.Messages;
+import io.orgledger.internal.history.HistorySettings;
+import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.model.Action;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One key's large change records must not delay or refuse the writes of its holder's other keys.
+ */
+class LargeRecordIsolationScenarioTest {
+  private static final String OTHER_KEY = "other";
+  private static final String OTHER_WRITE = "error code of the other key's write";
+
+  /** Stores each half of its input in one entry. */
+  private static final Command<byte[], Empty> PUT_HALVES =
+      Command.of(
+          "put-halves",
+          1,
+          Codec.BYTES,
+          Codec.EMPTY,
+          (transaction, input) -> {
+            // The record then has the old value too.
+            byte[] unused = transaction.get("first");
+            transaction.put("first", Arrays.copyOf(input, input.length / 2));
+            transaction.put("second", Arrays.copyOfRange(input, input.length / 2, input.length));
+            return Empty.INSTANCE;
+          });
+
+  private final Scenario scenario =
+      new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
+  private final SimulatedReplica holder;
+
+  LargeRecordIsolationScenarioTest() {
+    scenario.cluster.setOtherApplication(Application.newBuilder().addCommand(PUT_HALVES).build());
+    holder = scenario.startReplica("a");
+    scenario.saveWrite(holder, scenario.createWrite(OTHER_KEY));
+  }
+
+  @Test
+  @ExpectedFailure(message = OTHER_WRITE)
+  void savesLargeWriteWhileRecordPutsOfAnotherKeyFail() {
+    scenario.saveWrites(holder, 1);
+    scenario.store.addRule(
+        request -> request.name().contains("/large/" + ObjectNames.encodeText(KEY)),
+        StoreFault.FAIL,
+        Duration.ZERO);
+    Call blocked = scenario.cluster.submitWrite(holder, createLargeWrite(KEY), TIMEOUT);
+    scenario.world.runFor(Duration.ofSeconds(2));
+    assertThat(blocked.isDone()).as("the write without a record is done").isFalse();
+
+    Call other = scenario.sendWrite(holder, createLargeWrite(OTHER_KEY));
+
+    assertThat(other.getResponse().getErrorCode()).as(OTHER_WRITE).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = OTHER_WRITE)
+  void savesSmallWriteWhileAnotherKeyReplacesLargeValues() {
+    assertThat(scenario.waitForResponse(submitLargeValues(1)).getResponse().getErrorCode())
+        .isEmpty();
+    scenario.world.runFor(TIMEOUT);
+    HeldRequest recordPut =
+        scenario.store.holdNext(request -> request.isPut("") && request.name().contains("/large/"));
+    submitLargeValues(2);
+    scenario.waitUntil(recordPut::isCaptured);
+
+    Call other = scenario.cluster.submitWrite(holder, scenario.createWrite(OTHER_KEY), TIMEOUT);
+    scenario.world.runFor(Duration.ofMillis(50));
+    recordPut.release();
+
+    assertThat(scenario.waitForResponse(other).getResponse().getErrorCode())
+        .as(OTHER_WRITE)
+        .isEmpty();
+  }
+
+  private SimulatedCluster.ClientWrite createLargeWrite(String key) {
+    return scenario.cluster.createWrite(key, Action.Kind.PUT, 0, 200_000, /* timestamped= */ false);
+  }
+
+  private Call submitLargeValues(int seed) {
+    byte[] input = new byte[8_000_000];
+    new Random(seed).nextBytes(input);
+    Request request =
+        Messages.encodeWrite(Write.of("large", RequestId.of("put-" + seed), PUT_HALVES, input));
+    return scenario.cluster.submitRequest(
+        holder, request.getOperation(), request, TIMEOUT, response -> {});
+  }
+}
