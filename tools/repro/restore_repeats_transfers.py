@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Restores an export, repeats the later writes as docs/recovery.md describes for transfers, and compares the outcome.
 
-Usage: ORGLEDGER_LAUNCHER=... restore_repeats_transfers.py. Exits with 1 if a balance or a transfer's status differs from the source's,
-and with 2 if a step fails.
-The export has a pending transfer whose receiver passes the amount on and is erased, one whose sender is erased, and one whose receiver
-gets its entry only during the export. After it, a new organization pays another, and an organization pays its balance out and is erased.
+Usage: ORGLEDGER_LAUNCHER=... restore_repeats_transfers.py. With release 0.3.0, it follows the procedure of that release.
+Exits with 1 if a balance or a transfer's status differs from the source's, or a job runs before the final resume, and with 2 if a step fails.
+The export has a pending transfer whose receiver passes the amount on and is erased, one whose sender is erased, and one whose sender is
+paused on purpose until its receiver has an entry. Before the credits continue, an organization that the export lacks pays another, which
+then gets its entry. Afterwards, a new organization edits a job and pays another, and an organization pays its balance out and is erased.
 """
 import json
 import os
@@ -21,9 +22,12 @@ LAUNCHER = os.environ["ORGLEDGER_LAUNCHER"]
 ADMIN_TOKEN = "local-admin-token"
 ENVIRONMENT = {**os.environ, "AWS_ACCESS_KEY_ID": "local", "AWS_SECRET_ACCESS_KEY": "local-secret", "AWS_REGION": "us-east-1",
                "AWS_EC2_METADATA_DISABLED": "true", "JAVA_OPTS": "-Xmx512m -XX:TieredStopAtLevel=1"}
+START_MILLIS = int(time.time() * 1000)
 INITIAL_BALANCES = {"acme": 100, "broker": 0, "globex": 0, "leaver": 30, "funder": 20, "closed": 100, "heir": 1}
 EXPECTED_BALANCES = {"acme": "0", "broker": None, "globex": "130", "leaver": None, "funder": "0", "closed": None, "heir": "101",
-                     "newcomer": "20", "payer": "0", "payee": "101"}
+                     "newcomer": "20", "payer": "0", "payee": "101", "early-payer": "0", "early-payee": "5"}
+ERASED_ORGS = ("broker", "leaver", "closed")
+JOB_ORGS = ("payer", "globex")
 
 
 def allocate_port():
@@ -75,8 +79,26 @@ class Fleet:
         body = {"from": {"org": sender, "name": "credit"}, "to": {"org": receiver, "name": "credit"}, "amount": amount}
         self.transfer_paths[sender] = f"/v1/orgs/{sender}/transfers/" + str(json.loads(self.send_request("POST", "/v1/transfers", body, "pay"))["number"])
 
-    def wait_for_transfers(self):
-        wait_until(lambda: "pending" not in self.read_statuses().values(), "the completion of all transfers")
+    def wait_for_transfers(self, excluded_sender=None):
+        wait_until(lambda: all(status != "pending" or sender == excluded_sender for sender, status in self.read_statuses().items()),
+                   "the completion of the transfers")
+
+    def is_barrier_active(self):
+        return "\norgledger_outbox_barrier_active 1" in self.send_request("GET", "/metrics")
+
+    def pause_orgs(self, *orgs):
+        for org in orgs:
+            self.send_request("POST", f"/v1/orgs/{org}/pause")
+
+    def edit_jobs(self):
+        """The last edit makes each job due."""
+        for org in JOB_ORGS:
+            for key, run_millis in (("create", START_MILLIS + 86_400_000), ("edit", START_MILLIS)):
+                run_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(run_millis // 1000))
+                self.send_request("PUT", f"/v1/orgs/{org}/jobs/seats", {"run_at": run_at, "action": {"type": "event", "meter": "seats", "quantity": 1}}, key)
+
+    def read_job_statuses(self):
+        return [self.read_member(f"/v1/orgs/{org}/jobs/seats", "status") for org in JOB_ORGS]
 
     def read_statuses(self):
         return {sender: self.read_member(path, "status") for sender, path in self.transfer_paths.items()}
@@ -86,18 +108,57 @@ class Fleet:
         self.send_transfer("leaver", "globex", 30)
         self.send_transfer("funder", "newcomer", 20)
 
-    def send_later_writes(self):
+    def send_writes_before_credits(self):
+        self.add_credit("early-payer", 5)
+        self.send_transfer("early-payer", "early-payee", 5)
+        # A credit that does not wait is refunded in this time.
+        time.sleep(1)
+        self.add_credit("early-payee", 0)
+
+    def send_later_writes(self, resume_funder):
+        self.wait_for_transfers(excluded_sender="funder")
+        self.add_credit("newcomer", 0)
+        resume_funder()
         self.wait_for_transfers()
         self.add_credit("payee", 1)
         self.add_credit("payer", 100)
         for sender, receiver in (("payer", "payee"), ("broker", "globex"), ("closed", "heir")):
             self.send_transfer(sender, receiver, 100)
             self.wait_for_transfers()
-        for org in ("broker", "leaver", "closed"):
+        for org in ERASED_ORGS:
             self.send_request("DELETE", f"/v1/orgs/{org}", key="erase")
 
     def read_outcome(self):
-        return {org: self.read_member(f"/v1/orgs/{org}/entries/credit", "value") for org in EXPECTED_BALANCES}, self.read_statuses()
+        return {org: self.read_member(f"/v1/orgs/{org}/entries/credit", "value") for org in EXPECTED_BALANCES}, \
+            {sender: status for sender, status in self.read_statuses().items() if status is not None}
+
+
+def repeat_writes(target, resume_orgs):
+    target.pause_orgs("funder", "early-payer", *JOB_ORGS)
+    target.edit_jobs()
+    target.send_writes_of_export()
+    target.send_writes_before_credits()
+    resume_orgs("--all", "--only-messages", "--except", "funder")
+    target.send_later_writes(lambda: resume_orgs("--only-messages", "funder"))
+
+
+def repeat_writes_of_release_030(target):
+    """Repeats the erasures first, and skips the earlier writes of those organizations."""
+    for org in ERASED_ORGS:
+        try:
+            target.send_request("DELETE", f"/v1/orgs/{org}", key="erase")
+        except urllib.error.HTTPError as error:
+            if error.code != 409:
+                raise
+            print(f"the erasure of {org} got 409")
+    target.pause_orgs("funder", *JOB_ORGS)
+    target.edit_jobs()
+    target.send_transfer("acme", "broker", 100)
+    target.send_transfer("funder", "newcomer", 20)
+    target.send_writes_before_credits()
+    for org, amount in (("newcomer", 0), ("payee", 1), ("payer", 100)):
+        target.add_credit(org, amount)
+    target.send_transfer("payer", "payee", 100)
 
 
 def compare_outcomes(directory, start_process):
@@ -113,16 +174,17 @@ def compare_outcomes(directory, start_process):
     source = Fleet(source_flags, start_process)
     for org, amount in INITIAL_BALANCES.items():
         source.add_credit(org, amount)
-    # This extends the barrier for one sender until its receiver, which the export must lack, has its entry.
-    source.send_request("POST", "/v1/orgs/funder/pause")
+    source.pause_orgs("funder")
     export = start_process("export", *source_flags, export_path)
-    wait_until(lambda: "\norgledger_outbox_barrier_active 1" in source.send_request("GET", "/metrics"), "the delivery barrier")
+    wait_until(source.is_barrier_active, "the delivery barrier")
     source.send_writes_of_export()
     if export.wait(120) != 0:
         raise RuntimeError("orgledger export failed")
-    source.add_credit("newcomer", 0)
-    source.send_request("POST", "/v1/orgs/funder/resume")
-    source.send_later_writes()
+    source.send_writes_before_credits()
+    if not source.is_barrier_active():
+        raise RuntimeError("the delivery barrier ended before early-payee had its entry")
+    source.edit_jobs()
+    source.send_later_writes(lambda: source.send_request("POST", "/v1/orgs/funder/resume"))
     expected = source.read_outcome()
     if expected[0] != EXPECTED_BALANCES:
         raise RuntimeError(f"the source has the balances {expected[0]}, expected {EXPECTED_BALANCES}")
@@ -130,14 +192,20 @@ def compare_outcomes(directory, start_process):
 
     run_command("import", *target_flags, export_path)
     target = Fleet(target_flags, start_process)
-    target.send_writes_of_export()
-    target.add_credit("newcomer", 0)
-    run_command("resume", "--url", target.url, "--all", "--only-messages")
-    target.send_later_writes()
-    run_command("resume", "--url", target.url, "--all")
+
+    def resume_orgs(*arguments):
+        run_command("resume", "--url", target.url, *arguments)
+
+    if " 0.3.0" in subprocess.check_output([LAUNCHER, "--version"], env=ENVIRONMENT, text=True):
+        repeat_writes_of_release_030(target)
+    else:
+        repeat_writes(target, resume_orgs)
+    job_statuses = target.read_job_statuses()
+    resume_orgs("--all")
+    target.wait_for_transfers()
     actual = target.read_outcome()
-    print(f"got: {actual}\nexpected: {expected}")
-    return actual == expected
+    print(f"got: {actual}\nexpected: {expected}\njobs before the final resume: {job_statuses}")
+    return actual == expected and set(job_statuses) == {"paused"}
 
 
 def main():

@@ -42,11 +42,21 @@ That is negative for undone events: one that is sent again cancels its part, and
 
 Restored jobs repeat their runs since the target. The restore pauses the organization in that case, so that the undone events can be sent before an invoice run.
 
-A void that precedes the creation of a kept invoice is kept, because reopening it could bill the same charge twice. The first version kept all of those. `RestoreTwinTest` showed that the returned usage then
-went on an earlier invoice when the caller repeated its writes. So a void is undone if only removed invoices had taken its usage.
+### Voids
 
-Two cases still move usage between repeated invoices, and bill it once in all. A collected invoice keeps its void, whose usage the first repeated invoice takes (1 of 400 seeds, before the test excluded it).
-And the negative sum of a kept invoice ends with its latest event, so a repeated invoice that ends earlier takes the late events that were resent before it. Exact times would need the slots of each line.
+Nothing records which invoice replaces a voided one, and reopening the voided one can charge twice.
+
+| Option for a void across a charge | Assessment |
+| --- | --- |
+| Keep it if it precedes a kept invoice | The returned usage went on an earlier invoice when the caller repeated its writes |
+| The same, unless only removed invoices had taken its usage | A tester [broke it in four ways](../../bugs/fixed/ledger/restore-guesses-replaced-invoice.md) |
+| Refuse the restore | One corrected invoice would block it |
+| Keep all invoices after any charge | The simplest rule, but one payment would keep a bad deploy's invoices |
+| Keep all invoices if there is a charge and a void | Chosen. No invoice reopens, and the returned usage stays on the invoice that took it. The operator voids the wrong ones |
+
+Undoing an earlier restore can bring back a removed invoice, which has the same risk. Across a charge, that is refused: the state before that invoice is still a valid target.
+
+One case still [moves usage between invoices](../../bugs/open/resent-late-event-changes-invoice.md), and bills it once in all.
 
 ## Undone job edits
 
@@ -57,7 +67,14 @@ And the negative sum of a kept invoice ends with its latest event, so a repeated
 | One confirmation for each such invoice | After a second restore, a run that needs none can use it up |
 | Confirm each run that had no invoice, up to the first one after the restore | Chosen. A wrong edit from hourly to monthly then needs many confirmations |
 
-Runs whose invoices the restore has removed bill again without one. The same record makes `RepeatedEdits` apply, as after an import: a due run that a repeated edit lacks needs confirmation.
+A run whose invoice the restore has removed needs one too: the first version exempted it, although a kept invoice can replace it. A webhook is parked under the same condition, but without a kept invoice,
+since nothing shows what another job has sent. A job that an earlier restore has removed counts as cancelled, and no restore lowers a record. The same record makes `RepeatedEdits` apply, as after an import: a due run that a repeated edit lacks needs confirmation.
 
 `RestoreTwinTest` compares restored organizations with twins that had no restore. Without these changes, 63 of its 90 pairs with a caller's invoices differed, and 10 of 90 with jobs. With them, 1,500 other seeds with a caller's invoices passed. One of 700 with jobs
 differed, because an edit before the first run had added a period to the twin, as specified; the test now moves only jobs that have run.
+With the present rule for voids, the test voids any invoice, which it had avoided for a collected one.
+
+## Feature level
+
+Every restore needs level 4, and `org.restore` has version 2. A gate only for the job records [left two faults](../../bugs/fixed/ledger/restore-in-mixed-fleet.md) with 0.3.0.
+The cost is that no restore is possible between the deploy of 0.4.0 and `migrate`, which ends the option of a rollback.

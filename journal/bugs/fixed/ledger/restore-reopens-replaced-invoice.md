@@ -6,6 +6,6 @@ Found by an independent tester, a model.
 
 **Cause.** A void changes no field of a collection, so it was never kept.
 
-**Fix.** A void that precedes the creation of a kept invoice is [kept](../../../decisions/ledger/restore-to-a-time.md#collections), unless only removed invoices had taken its usage.
+**Fix.** A void is [kept across a charge](../../../decisions/ledger/restore-to-a-time.md#voids). The first fix kept only some, which [failed](restore-guesses-replaced-invoice.md).
 
-**Tests.** `RestorationTest.voidIsUndoneUnlessAKeptInvoiceMayReplaceIt`, and `RestoreTwinTest`.
+**Tests.** `RestorationTest.allInvoicesAreKeptAcrossAVoidAndACharge`, and `RestoreTwinTest`.

@@ -10,6 +10,7 @@ import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,33 @@ class TransferExportTest {
       assertThat(getBalance(target, "payer")).isEqualTo("0");
       JsonNode job = target.requestJson("GET", "/v1/orgs/payer/jobs/due", "");
       assertThat(job.path("status").asText()).as(job.toString()).isEqualTo("paused");
+    }
+  }
+
+  @Test
+  void pauseStopsMessagesUntilTheyAreResumedAlsoForANewSender() throws Exception {
+    try (var target = new TestDeployment(directory.resolve("target"))) {
+      expectJson(0, target.runCommand("import", "--json", exportPendingTransfer()));
+      startReplica(target);
+      expectJson(0, target.runCommand("resume", "--json", "--all", "--only-messages"));
+      waitUntil(() -> getTransfer(target, 1).path("status").asText().equals("completed"));
+      for (String sender : List.of("broker", "newcomer")) {
+        postAction(target, "/v1/orgs/" + sender + "/pause", "");
+        putBalance(target, sender, "10");
+        postAction(target, "/v1/transfers", formatTransfer(sender, "payee-of-" + sender, 10));
+      }
+      putBalance(target, "payee-of-newcomer", "0");
+
+      expectJson(
+          0,
+          target.runCommand("resume", "--json", "--all", "--only-messages", "--except", "broker"));
+      waitUntil(() -> getBalance(target, "payee-of-newcomer").equals("10"));
+      putBalance(target, "payee-of-broker", "0");
+      expectJson(0, target.runCommand("resume", "--json", "--only-messages", "broker"));
+
+      waitUntil(() -> getBalance(target, "payee-of-broker").equals("10"));
+      assertThat(target.requestJson("GET", "/v1/orgs/newcomer", "").path("paused").asBoolean())
+          .isTrue();
     }
   }
 

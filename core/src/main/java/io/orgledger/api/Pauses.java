@@ -30,9 +30,9 @@ public final class Pauses {
           });
 
   /**
-   * Lets a key that was restored from an export deliver its messages, while its timers and other
-   * outbox entries stay paused. It has no effect on a key without that pause. Returns whether the
-   * key is paused. Needs feature level 4.
+   * Lets a paused key deliver its messages until it is paused again, while its timers and other
+   * outbox entries stay paused. It has an effect only after the restore of an export. Returns
+   * whether the key is paused. Needs feature level 4.
    */
   public static final Command<Empty, Boolean> RESUME_MESSAGES =
       Command.of(

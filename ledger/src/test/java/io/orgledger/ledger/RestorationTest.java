@@ -23,6 +23,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.history.Difference;
 import io.orgledger.ledger.history.EventFilter;
@@ -63,6 +64,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestorationTest {
@@ -332,15 +334,14 @@ class RestorationTest {
   }
 
   @Test
-  void restoreThatUndoesAJobIsRefusedBelowFeatureLevel4() {
+  void restoreIsRefusedBelowFeatureLevel4() {
     cluster.setFeatureLevel(3);
     sendEvent("first", 1);
-    runCommand(Jobs.PUT, createSetupJob(Instant.now().plus(Duration.ofDays(1))).build());
-    Job job = readSetupJob();
+    sendEvent("second", 2);
 
     assertThatThrownBy(() -> restoreVersion(1)).hasMessageContaining("needs feature level 4");
 
-    assertThat(readSetupJob()).isEqualTo(job);
+    assertThat(readUsage()).containsExactly(3L, 3L);
   }
 
   private JobDefinition.Builder createSetupJob(Instant runTime) {
@@ -372,23 +373,83 @@ class RestorationTest {
     }
   }
 
+  private void createFeeInvoice(String id, boolean collects) {
+    runCommand(
+        Invoices.CREATE,
+        createSetupJob(day).getInvoiceBuilder().setId(id).setCollect(collects).build());
+    if (collects) {
+      waitUntilPaid();
+    }
+  }
+
   @Test
-  void voidIsUndoneUnlessAKeptInvoiceMayReplaceIt() {
+  void voidIsUndoneIfNothingWasCharged() {
+    sendEvent("e1", 5);
+    Invoice invoice = runCommand(Invoices.CREATE, createRequest("replaced", false).build());
+    runCommand(Invoices.VOID, "replaced");
+    runCommand(Invoices.CREATE, createRequest("replacement", false).build());
+
+    restoreVersion(2);
+
+    assertThat(listInvoices()).containsExactly(invoice);
+    assertThat(readUsage()).containsExactly(5L, 0L);
+  }
+
+  /** The paid invoice follows {@code paymentIndex} of the other two writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void allInvoicesAreKeptAcrossAVoidAndACharge(int paymentIndex) {
     sendEvent("e1", 5);
     runCommand(Invoices.CREATE, createRequest("replaced", false).build());
-    runCommand(Invoices.CREATE, createRequest("other", false).build());
-    runCommand(Invoices.VOID, "replaced");
+    List<Runnable> writes = new ArrayList<>();
+    writes.add(() -> runCommand(Invoices.VOID, "replaced"));
+    writes.add(() -> runCommand(Invoices.CREATE, createRequest("usage", false).build()));
+    writes.add(paymentIndex, () -> createFeeInvoice("fee", true));
+    writes.forEach(Runnable::run);
+    List<Invoice> invoices = listInvoices();
+
+    assertThat(restoreVersion(2).keptInvoices()).containsExactlyInAnyOrderElementsOf(invoices);
+
+    assertThat(listInvoices()).isEqualTo(invoices);
+    assertThat(readUsage()).containsExactly(5L, 0L);
+  }
+
+  @Test
+  void removedInvoiceIsRevivedOnlyIfNothingWasCharged() {
+    sendEvent("e1", 5);
+    Invoice invoice = runCommand(Invoices.CREATE, createRequest("removed", false).build());
+    restoreVersion(1);
+    restoreVersion(2);
+    assertThat(listInvoices()).containsExactly(invoice);
+    restoreVersion(1);
     runCommand(Invoices.CREATE, createRequest("replacement", true).build());
     waitUntilPaid();
-    runCommand(Invoices.VOID, "other");
 
-    restoreVersion(3);
+    assertThatThrownBy(() -> restoreVersion(2))
+        .hasMessageContainingAll("\"removed\"", "\"replacement\"");
 
-    assertThat(listInvoices())
-        .extracting(Invoice::getStatus)
-        .containsExactly(
-            Invoice.Status.STATUS_PAID, Invoice.Status.STATUS_OPEN, Invoice.Status.STATUS_VOID);
-    assertThat(readUsage()).containsExactly(5L, 0L);
+    assertThat(listInvoices()).extracting(Invoice::getId).containsExactly("replacement");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the total of the repeated invoice")
+  void repeatedInvoiceOmitsResentEventOfKeptInvoice() {
+    long version = sendEvent("e1", 100).version();
+    InvoiceRequest first = createRequest("i1", false).build();
+    runCommand(Invoices.CREATE, first);
+    sendEvent("late", 7);
+    submitWrite(Usage.newWrite(ORG, "next", UsageEvent.of("api", 1, day.plusSeconds(7200))));
+    runCommand(
+        Invoices.CREATE,
+        createRequest("i2", true).setUsageBeforeMillis(day.toEpochMilli() + 10_800_000).build());
+    waitUntilPaid();
+
+    restoreVersion(version);
+    sendEvent("late", 7);
+
+    assertThat(runCommand(Invoices.CREATE, first).getTotal())
+        .as("the total of the repeated invoice")
+        .isEqualTo(100);
   }
 
   @Test
@@ -500,15 +561,106 @@ class RestorationTest {
 
     restoreVersion(1);
     runCommand(Organizations.RESUME, Empty.INSTANCE);
-    waitUntil(
-        () ->
-            jobWebhooks.size() > 1
-                || listDeliveries().stream()
-                    .anyMatch(delivery -> delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED));
+    waitUntil(() -> jobWebhooks.size() > 1 || hasParkedDelivery());
 
     assertThat(jobWebhooks).hasSize(1);
     runCommand(Deliveries.RETRY, listDeliveries().get(0).getId());
     waitUntil(() -> jobWebhooks.size() == 2);
+  }
+
+  /** Returns the version of the write, whose time differs from that of the previous one. */
+  private long putJob(JobDefinition.Builder job) {
+    cluster.advanceClock(Duration.ofSeconds(1));
+    return submitWrite(Write.of(ORG, RequestId.random(), Jobs.PUT, job.build())).version();
+  }
+
+  private void cancelSetupJob() {
+    cluster.advanceClock(Duration.ofSeconds(1));
+    runCommand(Jobs.CANCEL, "setup");
+  }
+
+  private void assertRunNeedsConfirmation() {
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    cluster.advanceClock(Duration.ofHours(2));
+    waitUntil(() -> readSetupJob().getFailureCount() + readSetupJob().getRunCount() > 0);
+
+    assertThat(readSetupJob().getLastError()).contains("confirmation_required");
+    assertThat(listInvoices()).extracting(Invoice::getId).containsExactly("manual");
+  }
+
+  @Test
+  void secondRestoreKeepsTheRecordOfACancellation() {
+    JobDefinition.Builder job = createSetupJob(Instant.now().plusSeconds(3600));
+    long createdVersion = putJob(job);
+    job.getInvoiceBuilder().getLinesBuilder(0).setDescription("edited");
+    long editedVersion = putJob(job);
+    cancelSetupJob();
+    createFeeInvoice("manual", true);
+
+    restoreVersion(editedVersion);
+    restoreVersion(createdVersion);
+
+    assertRunNeedsConfirmation();
+  }
+
+  @Test
+  void jobThatARestoreHasRemovedCountsAsCancelled() {
+    sendEvent("e1", 5);
+    long createdVersion = putJob(createSetupJob(Instant.now().plusSeconds(3600)));
+    restoreVersion(1);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    createFeeInvoice("manual", true);
+
+    restoreVersion(createdVersion);
+
+    assertRunNeedsConfirmation();
+  }
+
+  @Test
+  void runWhoseInvoiceWasRemovedNeedsConfirmationIfAKeptOneMayReplaceIt() {
+    JobDefinition.Builder job = createSetupJob(Instant.now().plusSeconds(3600));
+    long createdVersion = putJob(job);
+    job.getInvoiceBuilder().setCollect(false);
+    putJob(job);
+    cluster.advanceClock(Duration.ofHours(2));
+    waitUntil(() -> listInvoices().size() == 1);
+    long restoredVersion = restoreVersion(createdVersion).position().version();
+    cancelSetupJob();
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    createFeeInvoice("manual", true);
+
+    restoreVersion(restoredVersion);
+
+    assertRunNeedsConfirmation();
+  }
+
+  /** The first restore removes the job that has sent the webhook. */
+  @ParameterizedTest
+  @CsvSource({"setup, 2", "replacement, 1", "replacement, 2"})
+  void webhookThatAnUndoneJobHasSentIsParked(String senderId, int restoreCount) {
+    sendEvent("e1", 5);
+    Instant runTime = Instant.now().plusSeconds(3600);
+    long createdVersion = putJob(createSetupJob(runTime).setWebhookPayloadJson("1"));
+    if (!senderId.equals("setup")) {
+      cancelSetupJob();
+    }
+    putJob(createSetupJob(runTime.plusSeconds(1)).setId(senderId).setWebhookPayloadJson("1"));
+    cluster.advanceClock(Duration.ofHours(2));
+    waitUntil(() -> jobWebhooks.size() == 1 && listDeliveries().isEmpty());
+
+    if (restoreCount == 2) {
+      restoreVersion(1);
+    }
+    restoreVersion(createdVersion);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntil(() -> jobWebhooks.size() > 1 || hasParkedDelivery());
+
+    assertThat(jobWebhooks).hasSize(1);
+  }
+
+  private boolean hasParkedDelivery() {
+    return listDeliveries().stream()
+        .anyMatch(delivery -> delivery.getStatus() == WorkStatus.WORK_STATUS_PARKED);
   }
 
   private List<Delivery> listDeliveries() {

@@ -192,8 +192,8 @@ class RestoreTwinTest {
     }
 
     /** The invoice may have any status, so some of these writes are rejected. */
-    void changeInvoice(String id, boolean mayVoid, boolean mayWriteOff) {
-      switch (random.nextInt(!mayVoid ? 4 : mayWriteOff ? 7 : 6)) {
+    void changeInvoice(String id, boolean mayWriteOff) {
+      switch (random.nextInt(mayWriteOff ? 7 : 6)) {
         case 0, 1, 2 -> twins.writeBoth("collect " + id, Invoices.COLLECT, id);
         case 3 -> twins.writeBoth("pay " + id, Invoices.PAY, id);
         case 4, 5 -> twins.writeBoth("void " + id, Invoices.VOID, id);
@@ -243,16 +243,7 @@ class RestoreTwinTest {
           createInvoice();
         }
         for (int count = random.nextInt(3); count > 0; count--) {
-          String changedId = sampleElement(invoiceIds);
-          // A collected invoice keeps its void, whose usage the first repeated invoice then bills.
-          boolean mayVoid =
-              changedId.equals(invoiceIds.get(invoiceIds.size() - 1))
-                  || twins
-                          .runQuery(twins.twinOrg, Invoices.GET, changedId)
-                          .value()
-                          .getCollectionCount()
-                      == 0;
-          changeInvoice(changedId, mayVoid, /* mayWriteOff= */ true);
+          changeInvoice(sampleElement(invoiceIds), /* mayWriteOff= */ true);
         }
       }
     }
@@ -389,8 +380,7 @@ class RestoreTwinTest {
       }
       List<Invoice> invoices = twins.listInvoices(twins.twinOrg);
       if (!invoices.isEmpty() && random.nextBoolean()) {
-        changeInvoice(
-            sampleElement(invoices).getId(), /* mayVoid= */ true, /* mayWriteOff= */ false);
+        changeInvoice(sampleElement(invoices).getId(), /* mayWriteOff= */ false);
       }
       boolean hasJob = twins.runQuery(twins.twinOrg, Jobs.GET, "billing").errorCode().isEmpty();
       if (hasJob

@@ -26,9 +26,15 @@ final class RestorePause {
       throw new RejectedException(
           ErrorCodes.INVALID, "resuming only messages needs feature level " + MIN_FEATURE_LEVEL);
     }
-    if (findValue(transaction) != null) {
+    // A key that the export lacks has an ordinary pause.
+    if (findValue(transaction) != null || (transaction.isPaused() && transaction.isRestored())) {
       transaction.overlay.set(StoredNames.PAUSED, EXCEPT_MESSAGES);
     }
+  }
+
+  /** Returns the value of {@link StoredNames#PAUSED} after a pause, which stops messages too. */
+  static ByteString selectPausedValue(StateReader view) {
+    return findValue(view) == null ? ByteString.EMPTY : StoredNames.RESTORE_PAUSE;
   }
 
   /** Returns the value of {@link StoredNames#PAUSED} if the key has this pause, and else null. */

@@ -35,7 +35,6 @@ import io.orgledger.internal.time.TimeInterval;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -332,11 +331,7 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public void setPaused(boolean paused) {
-    overlay.set(
-        StoredNames.PAUSED,
-        paused
-            ? Objects.requireNonNullElse(overlay.get(StoredNames.PAUSED), ByteString.EMPTY)
-            : null);
+    overlay.set(StoredNames.PAUSED, paused ? RestorePause.selectPausedValue(this) : null);
     dueTimeChanged = true;
   }
 

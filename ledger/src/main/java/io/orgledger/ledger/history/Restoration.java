@@ -24,6 +24,7 @@ import io.orgledger.ledger.job.JobRestores;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.IdempotencyKeys;
+import io.orgledger.ledger.value.Rejections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -49,10 +50,17 @@ public record Restoration(
     boolean isPaused) {
   /**
    * Applies the content of a {@link RestorePlan}. It pauses the organization if it changes a job,
-   * whose runs since the target are then due again. Returns 1 if the organization is paused.
+   * whose runs since the target are then due again. Returns 1 if the organization is paused. A
+   * holder of release 0.3.0, which keeps fewer invoices, has version 1 and so refuses it.
    */
   public static final Command<byte[], Long> COMMAND =
-      newCommand("org.restore", 1, Codec.BYTES, Codec.LONG, Restoration::applyPlan).asAdminOnly();
+      newCommand("org.restore", 2, Codec.BYTES, Codec.LONG, Restoration::applyPlan).asAdminOnly();
+
+  /**
+   * A later holder of an earlier release would ignore the {@link JobRestores} records, and free the
+   * ids of saved rejections, so it could repeat a charge or apply a rejected debit.
+   */
+  private static final int MIN_FEATURE_LEVEL = 4;
 
   /** The holder refuses other commands after the first stale plan, but timers still fire. */
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -166,6 +174,10 @@ public record Restoration(
         difference.invoices().stream()
             .filter(item -> item.before() != null)
             .map(item -> new CollectedInvoices.Change(requireNonNull(item.before()), item.after()))
+            .toList(),
+        difference.invoices().stream()
+            .filter(item -> item.before() == null)
+            .map(item -> requireNonNull(item.after()))
             .toList());
   }
 
@@ -195,6 +207,12 @@ public record Restoration(
   }
 
   private static long applyPlan(Transaction transaction, byte[] planContent) {
+    if (transaction.getFeatureLevel() < MIN_FEATURE_LEVEL) {
+      throw new RejectedException(
+          Rejections.INVALID_STATUS,
+          "a restore needs feature level %d, got %d: finish the upgrade and run 'orgledger migrate'"
+              .formatted(MIN_FEATURE_LEVEL, transaction.getFeatureLevel()));
+    }
     List<Long> counters = KEPT_COUNTERS.stream().map(transaction::getLong).toList();
     List<EntryChange> changes = transaction.applyRestore(planContent);
     Difference difference = Difference.ofEntries(addJobEntries(transaction, changes));

@@ -9,32 +9,26 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.RestoredUsage;
-import io.orgledger.ledger.usage.UsageSum;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries invoices across a restore if they were paid, or their collection has advanced, since its
- * target. A payment cannot be undone, so an earlier state of such an invoice could charge again. An
- * invoice that one of them may replace stays void.
+ * target. A payment cannot be undone, so an earlier state of such an invoice could charge again.
+ *
+ * <p>Nothing shows which invoice replaces another. So a restore across a charge makes no invoice
+ * payable again: it keeps all invoices if one was voided, and is refused if it would add one.
  */
 public final class CollectedInvoices {
   /** In the order of their numbers. */
   private final List<Change> changes;
 
-  /** By number: the usage lines of the invoices that were created since the target. */
-  private final NavigableMap<Long, Map<String, UsageSum>> createdLines = new TreeMap<>();
-
-  private final Set<Long> keptNumbers = new HashSet<>();
+  /** A void returns usage to later invoices, so those are kept with it. */
+  private final boolean keepsAllInvoices;
 
   /** An invoice that differs from {@code past}, its state at the target; null if it is newer. */
   public record Change(Invoice current, @Nullable Invoice past) {
@@ -57,49 +51,29 @@ public final class CollectedInvoices {
   /** A creation or void that took place while {@code lastNumber} was that of the newest invoice. */
   private record Step(long lastNumber, boolean isVoid, Runnable action) {}
 
-  public CollectedInvoices(List<Change> changes) {
+  /**
+   * Takes the invoices that differ from the target, and the {@code revived} ones, which an earlier
+   * restore has removed since.
+   *
+   * @throws RejectedException if an invoice that may be charged could replace a revived one
+   */
+  public CollectedInvoices(List<Change> changes, List<Invoice> revived) {
     this.changes =
         changes.stream()
             .sorted(Comparator.comparingLong(change -> change.current.getNumber()))
             .toList();
-    long lastChargedNumber = 0;
-    // Newest first, since an invoice is newer than those that it replaces.
-    for (int index = changes.size() - 1; index >= 0; index--) {
-      Change change = this.changes.get(index);
-      long number = change.current.getNumber();
-      if (change.mayBeCharged()
-          || (change.hasNewStatus(Status.STATUS_VOID)
-              && change.getNumberAtVoid() < lastChargedNumber
-              && !isReplacedByRemovedInvoices(change))) {
-        keptNumbers.add(number);
-      }
-      if (change.past == null) {
-        createdLines.put(number, Invoices.getUsageSums(change.current));
-        lastChargedNumber = Math.max(lastChargedNumber, change.mayBeCharged() ? number : 0);
-      }
+    Change charged = this.changes.stream().filter(Change::mayBeCharged).findFirst().orElse(null);
+    if (charged != null && !revived.isEmpty()) {
+      throw new RejectedException(
+          Rejections.INVALID_STATUS,
+          "the restore would add the invoice %s, which an earlier restore has removed, and the invoice %s, which was paid or collected since, may replace it: choose a target after that restore, or before the removed invoice"
+              .formatted(
+                  InvalidInputException.quoteText(revived.get(0).getId()),
+                  InvalidInputException.quoteText(charged.current.getId())));
     }
-  }
-
-  /**
-   * Returns whether later invoices have taken usage of {@code voided}, and none of them is kept.
-   */
-  private boolean isReplacedByRemovedInvoices(Change voided) {
-    if (!voided.current.getIsUsageReturned()) {
-      return false;
-    }
-    List<Long> numbers = new ArrayList<>();
-    Invoices.getUsageSums(voided.current)
-        .forEach(
-            (meter, line) ->
-                createdLines.tailMap(voided.getNumberAtVoid(), false).entrySet().stream()
-                    .filter(
-                        later -> {
-                          UsageSum laterLine = later.getValue().get(meter);
-                          return laterLine != null && laterLine.containsSpan(line);
-                        })
-                    .findFirst()
-                    .ifPresent(later -> numbers.add(later.getKey())));
-    return !numbers.isEmpty() && numbers.stream().noneMatch(keptNumbers::contains);
+    keepsAllInvoices =
+        charged != null
+            && changes.stream().anyMatch(change -> change.hasNewStatus(Status.STATUS_VOID));
   }
 
   /** Returns the invoices that keep their current state, oldest first. */
@@ -108,7 +82,7 @@ public final class CollectedInvoices {
   }
 
   private boolean isKept(Change change) {
-    return keptNumbers.contains(change.current.getNumber());
+    return keepsAllInvoices || change.mayBeCharged();
   }
 
   private static Invoice selectCollection(Invoice invoice) {
@@ -141,12 +115,6 @@ public final class CollectedInvoices {
     Invoice current = change.current;
     if (change.past != null) {
       InvoiceStore.putInvoice(transaction, current.toBuilder());
-    } else if (InvoiceStore.findInvoice(transaction, current.getId()) != null) {
-      throw new RejectedException(
-          Rejections.ALREADY_EXISTS,
-          "the id "
-              + InvalidInputException.quoteText(current.getId())
-              + " had another invoice at that point than the one that the restore must keep");
     } else {
       // The claim keeps the run of a restored job from billing the period again.
       RunInvoices.issueCallerInvoice(

@@ -83,6 +83,7 @@ final class JobActions {
     var restored = new RestoredRuns(transaction, state);
     if (isEnqueued
         && (restored.mayRepeatEditedRun()
+            || restored.mayRepeatReplacedRun()
             || (restored.isRestored() && RepeatedEdits.isNextPeriodMissing(state)))) {
       // It may have been sent with another id or body. Beyond its maximum age it is parked without
       // an attempt, so that an operator sends or deletes it.

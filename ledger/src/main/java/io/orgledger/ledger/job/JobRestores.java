@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.EntryChange;
-import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.proto.Invoice;
@@ -14,7 +13,6 @@ import io.orgledger.ledger.proto.JobRestore;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
-import io.orgledger.ledger.value.Rejections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobRestores {
   static final Codec<JobRestore> CODEC = Codecs.of(JobRestore::parseFrom);
-
-  /** A holder of an earlier release would ignore the records, and could bill a run twice. */
-  private static final int MIN_FEATURE_LEVEL = 4;
 
   private final Transaction transaction;
   private final Map<String, JobRestore.Builder> recordsByJob = new LinkedHashMap<>();
@@ -55,13 +50,17 @@ public final class JobRestores {
 
   /** Takes a job's states before and after the restore, which need no definition. */
   public void addJob(String id, @Nullable Job current, @Nullable Job past) {
-    if (current == null || past == null) {
-      openRecord(id);
-    } else if (current.getUpdatedAtMillis() != past.getUpdatedAtMillis()) {
+    if (current == null
+        || past == null
+        || current.getUpdatedAtMillis() != past.getUpdatedAtMillis()) {
+      // The values only rise, so several restores record at least what a single one would.
       JobRestore.Builder record = openRecord(id);
-      record
-          .setRunCount(Math.max(record.getRunCount(), current.getRunCount()))
-          .setWasCancelled(current.getStatus() == WorkStatus.WORK_STATUS_CANCELLED);
+      if (current != null) {
+        record.setRunCount(Math.max(record.getRunCount(), current.getRunCount()));
+      }
+      if (current == null || current.getStatus() == WorkStatus.WORK_STATUS_CANCELLED) {
+        record.setWasCancelled(true);
+      }
     }
   }
 
@@ -91,12 +90,6 @@ public final class JobRestores {
           && !invoice.getId().endsWith(InvoicePeriods.PERIOD_SUFFIX)) {
         record.addRemovedPeriodMillis(period.time().toEpochMilli());
       }
-    }
-    if (!recordsByJob.isEmpty() && transaction.getFeatureLevel() < MIN_FEATURE_LEVEL) {
-      throw new RejectedException(
-          Rejections.INVALID_STATUS,
-          "a restore that undoes the creation, edit or cancellation of a job needs feature level %d, got %d: run 'orgledger migrate'"
-              .formatted(MIN_FEATURE_LEVEL, transaction.getFeatureLevel()));
     }
     long nowMillis = transaction.getTime().toEpochMilli();
     recordsByJob.forEach(

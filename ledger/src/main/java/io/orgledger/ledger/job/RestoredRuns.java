@@ -41,6 +41,12 @@ final class RestoredRuns {
     return stored != null && job.getRunCount() < stored.getRunCount();
   }
 
+  /** Returns whether a caller or another job may have replaced the job's next run. */
+  boolean mayRepeatReplacedRun() {
+    return stored != null
+        && (stored.getWasCancelled() || job.getNextRunAtMillis() <= stored.getEndMillis());
+  }
+
   /**
    * Returns whether the job's next run had an invoice of its own, which the restore has removed.
    */
@@ -53,11 +59,10 @@ final class RestoredRuns {
 
   /** Returns the number of a kept invoice that may have replaced the job's next run. */
   OptionalLong findReplacingInvoice() {
-    if (stored == null || hasRemovedInvoice()) {
+    if (stored == null) {
       return OptionalLong.empty();
     }
-    if (stored.hasOtherInvoiceNumber()
-        && (stored.getWasCancelled() || job.getNextRunAtMillis() <= stored.getEndMillis())) {
+    if (stored.hasOtherInvoiceNumber() && mayRepeatReplacedRun()) {
       return OptionalLong.of(stored.getOtherInvoiceNumber());
     }
     JobDefinition definition = JobRuns.getNextDefinition(job);

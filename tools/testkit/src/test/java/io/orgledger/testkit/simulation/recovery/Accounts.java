@@ -276,6 +276,8 @@ final class Accounts {
     } catch (RejectedException refusal) {
       check(
           (WALLETS.contains(org) && String.valueOf(refusal.getMessage()).contains("message"))
+              || (account.isRestored
+                  && String.valueOf(refusal.getMessage()).contains("earlier restore has removed"))
               || (mayLackRecords && refusal.getCode().equals(ErrorCodes.HISTORY_UNAVAILABLE)),
           "restore: key=%s: %s",
           org,
