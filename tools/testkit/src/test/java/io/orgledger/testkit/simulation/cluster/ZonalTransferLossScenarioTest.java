@@ -46,27 +46,41 @@ class ZonalTransferLossScenarioTest {
             transaction.add("balance", -amount);
             return transaction.send(RECEIVER, ADD, amount);
           });
+  private static final Command<Long, String> TRANSFER_BACK =
+      Command.of(
+          "transfer-back",
+          1,
+          Codec.LONG,
+          Codec.STRING,
+          (transaction, amount) -> transaction.send(SENDER, ADD, amount));
   private static final Query<Empty, Long> BALANCE =
       Query.of("balance", 1, Codec.EMPTY, Codec.LONG, (view, none) -> view.getLong("balance"));
 
   private final Scenario scenario =
       new Scenario(ClusterSettings.DEFAULT.withStream(StreamSettings.forZone("zone")));
   private final SimulatedWorld world = scenario.world;
+  private final SimulatedReplica senderHolder;
+  private final SimulatedReplica receiverHolder;
+  private boolean isCompleted;
 
-  @Test
-  @ExpectedFailure(message = "would drop the debit of a saved credit")
-  void savesCreditOnlyOnceRootHasDebit() {
+  ZonalTransferLossScenarioTest() {
     scenario.cluster.setOtherApplication(
         Application.newBuilder()
             .addCommand(ADD)
             .addCommand(TRANSFER)
+            .addCommand(TRANSFER_BACK)
             .addQuery(BALANCE)
-            .addMessage(ADD, (transaction, key, amount, code) -> assertThat(code).isNull())
+            .addMessage(
+                ADD,
+                (transaction, key, amount, code) -> {
+                  assertThat(code).isNull();
+                  isCompleted = true;
+                })
             .build());
     world.getZones().setSelector(address -> SimulatedZones.FIRST_SET);
-    SimulatedReplica senderHolder = scenario.startReplica("a");
+    senderHolder = scenario.startReplica("a");
     scenario.cluster.setReplicaSettings(ClusterSettings::withoutAttachments);
-    SimulatedReplica receiverHolder = scenario.startReplica("b");
+    receiverHolder = scenario.startReplica("b");
     saveWrite(senderHolder, SENDER, ADD, 100);
     saveWrite(receiverHolder, RECEIVER, ADD, 0);
     long logId = senderHolder.getLogId();
@@ -74,7 +88,21 @@ class ZonalTransferLossScenarioTest {
         senderHolder, () -> scenario.audit.getRoot(logId).getAttachment().getZonalSetId() != 0);
     long sequence = scenario.audit.getRoot(logId).getSequence();
     writeUntil(senderHolder, () -> scenario.audit.getRoot(logId).getSequence() > sequence + 1);
+  }
 
+  @Test
+  @ExpectedFailure(message = "would drop the credit of a completed transfer")
+  void completesTransferOnlyOnceRootHasCredit() {
+    saveWrite(receiverHolder, RECEIVER, TRANSFER_BACK, 5);
+    writeUntil(senderHolder, () -> isCompleted);
+
+    assertThat(scenario.audit.isOnlyZonal(SENDER, scenario.audit.getSavedVersion(SENDER)))
+        .as("an accepted loss would drop the credit of a completed transfer")
+        .isFalse();
+  }
+
+  @Test
+  void savesCreditOnlyOnceRootHasDebit() {
     long debitVersion = saveWrite(senderHolder, SENDER, TRANSFER, 5);
     writeUntil(senderHolder, () -> readBalance(receiverHolder, RECEIVER) == 5);
 
