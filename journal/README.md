@@ -191,6 +191,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [acceptance](decisions/testing/acceptance.md) | A black-box checker that shares no code with the product | Current |
 | [chaos-checker](decisions/testing/chaos-checker.md) | Checking histories of real processes without a search | Current |
 | [ci-cores](decisions/testing/ci-cores.md) | Concurrent CI checks have disjoint cores | Current |
+| [combined-recoveries](decisions/testing/combined-recoveries.md) | Restores, promotions and accepted losses in one simulation | Current |
 | [emulator-storage](decisions/testing/emulator-storage.md) | The emulator has its own segment files | Current |
 | [fast-tier](decisions/testing/fast-tier.md) | Slow test classes are tagged, and a profile excludes them | Current |
 | [fuzzing](decisions/testing/fuzzing.md) | Fuzzing parsed messages, not bytes | Current |

@@ -9,9 +9,12 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredKeyLoader;
+import io.orgledger.internal.log.ExternalSealer;
+import io.orgledger.internal.log.RootRegister.StoredRoot;
 import io.orgledger.internal.page.PageCopier;
 import io.orgledger.internal.page.PageFailure;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.state.PagedStateStore;
@@ -96,6 +99,14 @@ final class KeyCopier {
                 requests.stream().filter(request -> failedKeys.contains(request.key())).toList()));
   }
 
+  private static long findZonalLogId(@Nullable StoredRoot stored) {
+    return stored != null
+            && stored.root().getState() == LogState.LOG_STATE_OPEN
+            && stored.root().getAttachment().getZonalSetId() != 0
+        ? stored.root().getLogId()
+        : 0;
+  }
+
   private final class Copy {
     private final CopyRequest request;
     private final String key;
@@ -104,6 +115,9 @@ final class KeyCopier {
     private final Runnable onDone;
     private @Nullable ReadReservation reservation;
     private boolean hasPermit;
+
+    /** The log whose zonal stream may have had the only copy of the loaded writes, or 0. */
+    private long zonalLogId;
 
     /**
      * The page that the previous attempt missed. A holder deletes no page that its head reaches.
@@ -157,6 +171,7 @@ final class KeyCopier {
             } else if (loaded.state().getVersion() == 0) {
               round.finishWork();
             } else {
+              zonalLogId = findZonalLogId(loaded.root());
               copyPages(round, pages, loaded.head(), loaded.state().encodeSnapshot());
             }
           });
@@ -165,7 +180,7 @@ final class KeyCopier {
     private void copyPages(KeyRound round, PageCopier pages, Head head, Snapshot snapshot) {
       pages.copyPages(
           snapshot,
-          copy -> saveAtCut(round, head, copy),
+          copy -> saveAtCut(round, pages, head, copy),
           failure ->
               round.confirmOpen(
                   isOpen -> {
@@ -180,21 +195,44 @@ final class KeyCopier {
                   }));
     }
 
-    private void saveAtCut(KeyRound round, Head head, Snapshot snapshot) {
+    private void saveAtCut(KeyRound round, PageCopier pages, Head head, Snapshot snapshot) {
       StandbyProgress progress = replication.getProgress();
       if (Progress.isLossless(progress)
           || snapshot.getBuffer().getChangeTime() <= Progress.getCutTime(progress)) {
         runWithPermit(
-            () -> {
-              copyCount.increment();
-              round.saveCopy(head, snapshot);
-            });
+            () ->
+                confirmUnsealed(
+                    () -> {
+                      copyCount.increment();
+                      round.saveCopy(head, snapshot);
+                    },
+                    () -> loadKey(round, pages)));
         return;
       }
       if (snapshot.getSerializedSize() <= MAX_WAITING_BYTES) {
         releasePermit();
       }
-      replication.scheduler.schedule(CUT_POLL_NANOS, () -> saveAtCut(round, head, snapshot));
+      replication.scheduler.schedule(CUT_POLL_NANOS, () -> saveAtCut(round, pages, head, snapshot));
+    }
+
+    /**
+     * The cut passes a write only once a root has it, or its log is sealed (safety rule 64). That
+     * seal may have dropped the write, if it has accepted a zonal loss.
+     */
+    private void confirmUnsealed(Runnable onUnsealed, Runnable onSealed) {
+      if (zonalLogId == 0) {
+        onUnsealed.run();
+        return;
+      }
+      new ExternalSealer(primary, "standby")
+          .readRoot(
+              zonalLogId,
+              stored ->
+                  (stored.etag() != null && stored.root().getState() == LogState.LOG_STATE_OPEN
+                          ? onUnsealed
+                          : onSealed)
+                      .run(),
+              damage -> onSealed.run());
     }
 
     private void finish(KeyRound.Outcome outcome) {

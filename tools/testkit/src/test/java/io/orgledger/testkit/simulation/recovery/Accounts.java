@@ -159,7 +159,7 @@ final class Accounts {
     addWrite(region, org, target -> credit.sendTransfer(target, order));
   }
 
-  private void addEvent(SimulatedRegion region, String org) {
+  void addEvent(SimulatedRegion region, String org) {
     Account account = getAccount(org);
     String id = createId();
     int quantity = sampler.random().nextInt(1, 100);
@@ -242,7 +242,7 @@ final class Accounts {
     recentIdleOrgs.forEach(org -> region.saveWrite(requireNonNull(idleJobsByOrg.get(org))));
   }
 
-  private void resendWrites(SimulatedRegion region, String org) {
+  void resendWrites(SimulatedRegion region, String org) {
     getAccount(org).senders.forEach(sender -> sender.accept(region));
   }
 

@@ -9,6 +9,7 @@ import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyOrigin;
+import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.standby.Progress;
 import io.orgledger.internal.standby.Promotion;
 import io.orgledger.internal.standby.PromotionLosses;
@@ -106,6 +107,10 @@ final class RegionStandby {
             Progress.isSeeded(replicator.getProgress())
                 && Progress.getCutTime(replicator.getProgress()) > nowTime,
         () -> "the cut at " + replicator.getProgress());
+  }
+
+  boolean isCopyingKeys() {
+    return replicator.getProgress().getPhase() == StandbyProgress.Phase.PHASE_FOLLOWING;
   }
 
   void stopReplicator() {
