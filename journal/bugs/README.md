@@ -26,6 +26,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Packet loss of under 1 s seals a healthy replica (open)](open/packet-loss-seals.md)
 - [The soak has little margin to its latency bound](open/soak-exceeds-latency-bound.md)
 - [A replica without access to one prefix kept its keys](open/prefix-fault-keeps-keys.md)
+- [A promotion without the primary misses an old detachment and a deleted due marker (open)](open/promotion-without-evidence.md)
 - [A root that nobody can put blocks its keys (open)](open/root-that-nobody-can-put.md)
 - [Replicas with no better peer in reach stay ready (open)](open/shared-faults-stay-ready.md)
 - [Shared timeouts make replicas of a large fleet withdraw (open)](open/shared-timeouts-withdraw-replicas.md)
@@ -257,6 +258,13 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A failed promotion left neither cluster serving](fixed/operations/failed-promotion-fences-primary.md)
 - [A deleted manifest of a standby lost writes or changes silently](fixed/operations/deleted-standby-manifest.md)
 - [A replica that rejoined behind the fence failed a promotion](fixed/operations/late-member-fails-promotion.md)
+- [A log whose member object was deleted saved writes after `lossless true`](fixed/operations/deleted-member-escapes-fence.md)
+- [The fence sealed a deleted root as an empty log](fixed/operations/deleted-root-promotes-as-lossless.md)
+- [A standby that 0.3.0 had detached was promoted beside its primary](fixed/operations/old-detachment-permits-promotion.md)
+- [`promote` hung with both clusters down if the primary failed in part](fixed/operations/partial-outage-hangs-promotion.md)
+- [A deleted interval object passed the check before the fence](fixed/operations/deleted-interval-passes-check.md)
+- [No flag finished a promotion whose fence met a damaged slot](fixed/operations/damaged-slot-blocks-promotion.md)
+- [A deleted due marker of the standby stopped a job after `lossless true`](fixed/operations/deleted-due-marker-stops-job.md)
 - [`lossless true` with an organization that was damaged in the standby](fixed/operations/damaged-standby-promotes-as-lossless.md)
 - [A replaced primary ran beside its successor](fixed/operations/replaced-primary-starts-again.md)
 - [`get` and `export` read a replaced primary without an error](fixed/operations/replaced-primary-serves-reads.md)

@@ -34,6 +34,7 @@ Independent testers, all models, lost acknowledged writes or both clusters in fo
 ## Cost
 
 A promotion with the primary reads every head twice in each store, once of them while neither cluster serves. It also reads all pages of the standby, before the fence unless it repeats an interrupted promotion.
+It lists `logs/` before and after the fence, for [logs without a member object](../../bugs/fixed/operations/deleted-member-escapes-fence.md).
 A promotion with `--primary-lost` reads the inbox twice, and no longer waits 10 s.
 
 One run of `benchmarks/promotion.py reachable --seconds 15` (200 keys, 80 ms between the regions, three cores of a busy machine) was promoted after 20.2 s and served after 24.5 s, and lost none of 26,650 events.

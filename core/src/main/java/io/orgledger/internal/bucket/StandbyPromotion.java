@@ -41,7 +41,14 @@ public final class StandbyPromotion {
       Bucket standby = Bucket.openProbed(loop, location, BlockingShard.DEFAULT_RETRY_TIMEOUT);
       ClusterLink link = standby.getRecord().getOrigin().getPrimary();
       Duration timeout = options.primaryTimeout();
-      ObjectStore primary = timeout == null ? null : openPrimary(loop, link, location, timeout);
+      PrimaryProbe primary =
+          timeout == null
+              ? null
+              : new PrimaryProbe(
+                  loop,
+                  openPrimary(loop, link, location, timeout),
+                  timeout.toNanos(),
+                  problem -> result.completeExceptionally(createUnreachableFailure(link, problem)));
       var promotion =
           new Promotion(
               loop,
@@ -53,14 +60,8 @@ public final class StandbyPromotion {
               result::complete,
               reason -> result.completeExceptionally(Futures.newFailure(reason)));
       loop.execute(promotion::start);
-      if (primary != null && timeout != null) {
-        var probe =
-            new PrimaryProbe(
-                loop,
-                primary,
-                timeout.toNanos(),
-                problem -> result.completeExceptionally(createUnreachableFailure(link, problem)));
-        loop.execute(probe::start);
+      if (primary != null) {
+        loop.execute(primary::start);
       }
       return Futures.awaitResult(result, "promote " + location);
     }

@@ -237,6 +237,12 @@ public final class StoredKeyLoader {
                 ReadReservation.estimateHeapBytes(
                     stored.head().getSerializedSize() + large.sizeBytes()),
                 () -> readRecords(stored, Long.MAX_VALUE, memory, callback));
+          } else if (result instanceof LogReader.Records records
+              && records.image().getRoot().getSequence() == 0) {
+            // A head names a log only after its first commit, so the seal has replaced a deletion.
+            String rootName = ObjectNames.getRootName(stored.head().getLogId());
+            callback.accept(
+                new LogReader.Unreadable("object " + rootName + ": deleted before its seal"));
           } else {
             callback.accept(result);
           }

@@ -21,17 +21,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Inspects and ends the logs of a primary. */
 final class PrimaryLogs {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PrimaryLogs.class);
   private static final int LOG_CONCURRENCY = 32;
 
   private final Replication replication;
   private final StoreClient primary;
   private final ExternalSealer sealer;
   private final SealedLogArchiver archiver;
+  private final Set<Long> retiredLogIds = new HashSet<>();
 
   PrimaryLogs(Replication replication) {
     this.replication = replication;
@@ -58,6 +64,51 @@ final class PrimaryLogs {
                     .toList()));
   }
 
+  /**
+   * Passes on the members' logs, and the unretired logs whose member objects have been deleted from
+   * outside. The roots are listed first, since a member object precedes its root (safety rule 62).
+   */
+  void listAllLogs(BiConsumer<List<Long>, List<Long>> callback) {
+    primary.listAll(
+        ObjectNames.LOG_PREFIX,
+        names ->
+            listLogs(
+                memberLogIds -> {
+                  Set<Long> logIds = new TreeSet<>();
+                  names.forEach(name -> ObjectNames.parseRootLogId(name).ifPresent(logIds::add));
+                  memberLogIds.forEach(logIds::remove);
+                  logIds.removeAll(retiredLogIds);
+                  findUnretiredLogs(
+                      List.copyOf(logIds), orphanIds -> callback.accept(memberLogIds, orphanIds));
+                }));
+  }
+
+  /** Omits a damaged root: no holder can replace it, and the comparison reports its keys. */
+  private void findUnretiredLogs(List<Long> logIds, Consumer<List<Long>> callback) {
+    List<Long> unretiredIds = new ArrayList<>();
+    runForEach(
+        logIds,
+        (logId, onRead) ->
+            sealer.readRoot(
+                logId,
+                stored -> {
+                  if (stored.root().getState() == LogState.LOG_STATE_RETIRED) {
+                    retiredLogIds.add(logId);
+                  } else if (stored.root().getSequence() > 0) {
+                    unretiredIds.add(logId);
+                  }
+                  onRead.run();
+                },
+                damage -> onRead.run()),
+        () -> callback.accept(unretiredIds));
+  }
+
+  /** The archive and the inbox skip the records of a log that has no member object. */
+  void failOnDeletedMember(long logId) {
+    replication.failOnHistory(
+        "the primary lacks the member object of log " + ObjectNames.formatLogId(logId));
+  }
+
   /** Passes on those of {@code logIds} that can still save a write. */
   void findOpenLogs(List<Long> logIds, Consumer<Set<Long>> callback) {
     Set<Long> openLogIds = new HashSet<>();
@@ -80,17 +131,40 @@ final class PrimaryLogs {
    * Passes on the primary's logs once none can save a write, and none can open (safety rule 56). Of
    * this process and one that joins, each puts its object before it lists the other's.
    */
-  void sealLogs(Consumer<List<Long>> callback) {
+  void sealLogs(PromotionLosses losses, Consumer<List<Long>> callback) {
     primary.put(
         ObjectNames.JOIN_FENCE,
         ByteString.EMPTY,
         () ->
-            listLogs(
-                logIds ->
+            listAllLogs(
+                (memberLogIds, orphanIds) ->
                     runForEach(
-                        logIds,
-                        (logId, onSealed) -> sealer.sealLog(logId, onSealed, replication::fail),
-                        () -> callback.accept(logIds))));
+                        Stream.concat(memberLogIds.stream(), orphanIds.stream()).toList(),
+                        (logId, onDone) ->
+                            sealer.sealLog(
+                                logId, onDone, damage -> skipDamagedLog(damage, losses, onDone)),
+                        () -> {
+                          if (orphanIds.isEmpty() || losses.discardsHistory()) {
+                            callback.accept(memberLogIds);
+                          } else {
+                            failOnDeletedMember(orphanIds.get(0));
+                          }
+                        })));
+  }
+
+  /** The log stays open, so the promotion is lossy even if all of its keys are readable later. */
+  private void skipDamagedLog(String damage, PromotionLosses losses, Runnable onSkipped) {
+    String problem = "cannot seal a log of the primary: " + damage;
+    if (losses.allowsIncomplete() && losses.discardsHistory()) {
+      LOGGER.warn("{}", problem);
+      replication.updateProgress(
+          progress -> progress.toBuilder().setMayLackImports(true).build(), onSkipped);
+    } else {
+      replication.fail(
+          problem
+              + "; restore the object, or give up that log's last writes with both"
+              + " --allow-incomplete and --discard-history");
+    }
   }
 
   /**

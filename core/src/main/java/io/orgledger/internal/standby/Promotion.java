@@ -120,7 +120,7 @@ public final class Promotion {
             || progress.getPhase() == Phase.PHASE_FOLLOWING;
     String refusal = Registrar.findRefusal(primary, standby, wasRegistered);
     if (refusal != null) {
-      replication.fail(refusal);
+      Registrar.failOnRefusal(replication, refusal);
       return;
     }
     var logs = new PrimaryLogs(replication);
@@ -190,6 +190,7 @@ public final class Promotion {
             return;
           }
           logs.sealLogs(
+              losses,
               logIds ->
                   updateOrigin(
                       origin -> origin.setIsPrimaryFenced(true),

@@ -2,7 +2,6 @@ package io.orgledger.internal.standby;
 
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.history.ArchiveListing;
-import io.orgledger.internal.proto.StandbyProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +46,14 @@ final class PromotionCheck {
     if (losses.discardsHistory()) {
       next.run();
     } else {
-      logs.listLogs(logIds -> checkLogs(logIds, next));
+      logs.listAllLogs(
+          (memberLogIds, orphanIds) -> {
+            if (orphanIds.isEmpty()) {
+              checkLogs(memberLogIds, next);
+            } else {
+              logs.failOnDeletedMember(orphanIds.get(0));
+            }
+          });
     }
   }
 
@@ -65,12 +71,8 @@ final class PromotionCheck {
   /** The closed time stands still while a log has no holder, so this does not wait for it. */
   private void checkIntervals(
       ArchiveListing listing, Map<Long, Long> archivedTimesByLogId, Runnable onPassed) {
-    long shippedTime =
-        replication.getProgress().getPartitionsList().stream()
-            .mapToLong(StandbyProgress.Partition::getShippedTime)
-            .max()
-            .orElseThrow();
-    if (!listing.hasAllIntervals(archivedTimesByLogId, shippedTime)) {
+    long cutTime = Progress.getCutTime(replication.getProgress());
+    if (!listing.hasAllIntervals(archivedTimesByLogId, cutTime)) {
       replication.failOnHistory("the primary's changes/ lacks an interval object");
       return;
     }

@@ -63,6 +63,17 @@ public final class Registrar {
         : null;
   }
 
+  /** Fails with a result of {@link #findRefusal}, after marking a detached standby as such. */
+  static void failOnRefusal(Replication replication, String refusal) {
+    if (refusal.equals(DETACHED_REFUSAL)) {
+      // The detachment may not have reached the standby.
+      replication.updateStandbyCluster(
+          record -> markDetached(record.toBuilder()).build(), () -> replication.fail(refusal));
+    } else {
+      replication.fail(refusal);
+    }
+  }
+
   /** Takes the next step. {@code listing} must have begun after the progress had {@code phase}. */
   void runStep(Phase phase, ArchiveListing listing, Runnable onDone) {
     if (replication.getStandbyCluster().getOrigin().getIsDetached()) {
@@ -106,13 +117,8 @@ public final class Registrar {
           String refusal = findRefusal(primary, standby, /* wasRegistered= */ true);
           if (refusal == null) {
             settings.copySettings(primary, onPublished);
-          } else if (refusal.equals(DETACHED_REFUSAL)) {
-            // The detachment may not have reached the standby.
-            replication.updateStandbyCluster(
-                record -> markDetached(record.toBuilder()).build(),
-                () -> replication.fail(refusal));
           } else {
-            replication.fail(refusal);
+            failOnRefusal(replication, refusal);
           }
         });
   }

@@ -1,8 +1,10 @@
 package io.orgledger.internal.standby;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.execution.OperationRunner;
 import io.orgledger.internal.head.HeadPrefix;
 import io.orgledger.internal.head.ReadReservation;
 import io.orgledger.internal.head.StoredHead;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the heads and pages of a standby's keys, for the partitions of one process. The application
- * of a record reads no page, and so finds no damage.
+ * of a record reads no page, and so finds no damage. It also restores their due markers.
  */
 final class StandbyKeyCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(StandbyKeyCheck.class);
@@ -104,11 +106,26 @@ final class StandbyKeyCheck {
             pageMemory.reserveAsync(
                 PageAuditor.estimateVerificationBytes(key, snapshot),
                 replication.scheduler::execute,
-                granted -> verifyPages(key, snapshot, granted, finish));
+                granted ->
+                    verifyPages(
+                        key,
+                        snapshot,
+                        granted,
+                        names -> restoreDueMarker(key, snapshot, () -> finish.accept(names))));
           } catch (CorruptObjectException e) {
             finish.accept(Set.of(ObjectNames.getHeadName(key)));
           }
         });
+  }
+
+  /** A replicator puts the marker only for a key's first timer. A surplus marker is harmless. */
+  private void restoreDueMarker(String key, Snapshot snapshot, Runnable onStored) {
+    long dueMillis = snapshot.getBuffer().getNextDueMillis();
+    if (dueMillis == 0 || dueMillis == OperationRunner.PAUSED_DUE_MILLIS) {
+      onStored.run();
+    } else {
+      store.put(ObjectNames.getDueMarkerName(key), ByteString.EMPTY, onStored);
+    }
   }
 
   private void verifyPages(

@@ -54,6 +54,8 @@ public final class ObjectNames {
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern PAGE_NAME =
       Pattern.compile(PAGE_PREFIX + ".+/([0-9]{1,18})-[0-9a-f]{16}");
+  private static final Pattern ROOT_NAME =
+      Pattern.compile(LOG_PREFIX + "([0-9a-f]{16})" + ROOT_SUFFIX);
   private static final Pattern RUN_NAME =
       Pattern.compile(LOG_PREFIX + "[0-9a-f]{16}/run-([0-9]{1,18})");
   private static final Pattern SLOT_NAME =
@@ -178,6 +180,14 @@ public final class ObjectNames {
 
   public static boolean isRootName(String name) {
     return name.startsWith(LOG_PREFIX) && name.endsWith(ROOT_SUFFIX);
+  }
+
+  /** Returns the log id in a name from {@link #getRootName}, or nothing for any other name. */
+  public static OptionalLong parseRootLogId(String name) {
+    Matcher matcher = ROOT_NAME.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(matcher.group(1)))
+        : OptionalLong.empty();
   }
 
   public static String getRunPrefix(long logId) {

@@ -30,7 +30,9 @@ import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Assertions;
@@ -54,6 +56,9 @@ final class StandbyScenario {
 
   /** Matches the primary's objects that their listings omit. */
   Predicate<String> isUnlisted = name -> false;
+
+  /** These bypass the primary's store, whose audit refuses such changes. */
+  private final Map<String, ObjectStore.GetResult> replacedObjects = new HashMap<>();
 
   private int processCount;
 
@@ -188,6 +193,16 @@ final class StandbyScenario {
     return name;
   }
 
+  /** Deletes an object of the primary, as the standby's processes see it. */
+  void deletePrimaryObject(String name) {
+    replacedObjects.put(name, new ObjectStore.Absent());
+  }
+
+  /** Replaces an object of the primary, as the standby's processes see it. */
+  void replacePrimaryObject(String name, ByteString body) {
+    replacedObjects.put(name, new Found(body, "replaced-" + body.hashCode()));
+  }
+
   private SimulatedProcess startProcess() {
     return world.startProcess("standby-process-" + processCount++);
   }
@@ -207,6 +222,11 @@ final class StandbyScenario {
     return new ForwardingObjectStore(process.getStore()) {
       @Override
       public void get(GetRequest request, Consumer<GetResult> callback) {
+        GetResult replaced = replacedObjects.get(request.name());
+        if (replaced != null) {
+          process.execute(() -> callback.accept(replaced));
+          return;
+        }
         super.get(
             request,
             result ->
@@ -214,6 +234,17 @@ final class StandbyScenario {
                     result instanceof Found found && isDamaged.test(request.name())
                         ? changeByte(found)
                         : result));
+      }
+
+      @Override
+      public void put(
+          String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+        if (replacedObjects.containsKey(name)) {
+          replacePrimaryObject(name, body);
+          process.execute(() -> callback.accept(new Accepted("replaced-" + body.hashCode())));
+        } else {
+          super.put(name, body, condition, callback);
+        }
       }
 
       @Override

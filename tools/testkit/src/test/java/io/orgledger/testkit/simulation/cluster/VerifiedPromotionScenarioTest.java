@@ -10,14 +10,17 @@ import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.standby.PrimaryProbe;
 import io.orgledger.internal.standby.Promotion;
 import io.orgledger.internal.standby.Promotion.Report;
 import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.StoreClient;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -28,12 +31,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A promotion with the primary loses nothing, or fails; if it can, before the fence. */
 class VerifiedPromotionScenarioTest {
   private static final PromotionLosses WITHOUT_HISTORY =
       new PromotionLosses(/* allowsIncomplete= */ false, /* discardsHistory= */ true);
+  private static final PromotionLosses ALL_LOSSES =
+      new PromotionLosses(/* allowsIncomplete= */ true, /* discardsHistory= */ true);
   private static final Duration SHORT_APPLY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SHIPPING_TIME = Duration.ofSeconds(20);
   private static final String MANIFEST_NAME =
@@ -87,15 +93,109 @@ class VerifiedPromotionScenarioTest {
   }
 
   @Test
+  void sealsLogWhoseMemberObjectIsDeleted() throws CorruptObjectException {
+    saveUnshippedWrites();
+    long logId = scenario.holder.getLogId();
+    scenario.isUnlisted = name -> ObjectNames.parseMemberLogId(name).isPresent();
+
+    assertRefusedBeforeFence("lacks the member object of log " + ObjectNames.formatLogId(logId));
+
+    scenario.holder.getProcess().pause();
+    assertLosslessWithoutHistory();
+    assertThat(primary.audit.getRoot(logId).getState()).isEqualTo(LogState.LOG_STATE_SEALED);
+  }
+
+  @Test
+  void sealsLogWhoseMemberObjectIsDeletedBehindFence() {
+    saveUnshippedWrites();
+    long logId = scenario.holder.getLogId();
+    scenario.holder.getProcess().pause();
+    scenario.isUnlisted =
+        name ->
+            ObjectNames.parseMemberLogId(name).isPresent()
+                && scenario.getPrimaryRecord().hasSuccessor();
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
+        .contains("lacks the member object", "--discard-history");
+
+    assertThat(primary.audit.getRoot(logId).getState()).isEqualTo(LogState.LOG_STATE_SEALED);
+  }
+
+  @Test
+  void reportsKeysOfDeletedRootAsIncomplete() {
+    saveUnshippedWrites();
+    scenario.holder.getProcess().crash();
+    scenario.deletePrimaryObject(ObjectNames.getRootName(scenario.holder.getLogId()));
+
+    Report report = scenario.expectPromotion(/* hasPrimary= */ true, ALL_LOSSES);
+
+    assertThat(report.incompleteKeys()).containsExactly(KEY);
+    assertThat(report.origin().getIsLossy()).isTrue();
+  }
+
+  @Test
+  void finishesAsLossyIfLogCannotBeSealed() {
+    saveUnshippedWrites();
+    String rootName = ObjectNames.getRootName(scenario.holder.getLogId());
+    scenario.isDamaged =
+        name -> name.equals(rootName) && scenario.getPrimaryRecord().hasSuccessor();
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, WITHOUT_HISTORY))
+        .contains(rootName, "--allow-incomplete", "--discard-history");
+
+    Report report = scenario.expectPromotion(/* hasPrimary= */ true, ALL_LOSSES);
+    assertThat(report.origin().getIsLossy()).isTrue();
+  }
+
+  /** Release 0.3.0 removes the registration, and does not mark the standby. */
+  @Test
+  void marksStandbyThatPrimaryHasDetached() {
+    saveUnshippedWrites();
+    scenario.replacePrimaryObject(
+        ObjectNames.CLUSTER,
+        FeatureLevelStore.encodeRecord(
+            scenario.getPrimaryRecord().toBuilder().clearStandbys().build()));
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
+        .contains("was detached");
+    assertThat(scenario.expectFailure(/* hasPrimary= */ false, PromotionLosses.NONE))
+        .contains("was detached");
+  }
+
+  @Test
+  void restoresDueMarkerThatIsDeletedInStandby() {
+    primary.saveWrite(
+        scenario.holder,
+        primary.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_600_000, true));
+    shipWrites(SHORT_APPLY_INTERVAL);
+    String markerName = ObjectNames.getDueMarkerName(KEY);
+    assertThat(scenario.standby.getObjects().remove(markerName)).isNotNull();
+
+    assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
+
+    assertThat(scenario.standby.getObjects()).containsKey(markerName);
+  }
+
+  @Test
   void refusesDeletedIntervalObjectBeforeFence() {
+    assertDeletedIntervalRefused(name -> name.endsWith("/manifest"), SHIPPING_TIME);
+  }
+
+  @Test
+  void refusesDeletedIntervalObjectThatOtherPartitionsHaveMerged() {
+    assertDeletedIntervalRefused(MANIFEST_NAME::equals, Duration.ofMinutes(3));
+  }
+
+  private void assertDeletedIntervalRefused(
+      Predicate<String> isStalledManifest, Duration mergeTime) {
     scenario.startReplicator(SHORT_APPLY_INTERVAL).process().crash();
-    // The manifests must not cover the object.
+    // These manifests must not cover the object.
     primary.store.addRule(
-        request -> request.name().endsWith("/manifest") && request.isPut(request.name()),
+        request -> isStalledManifest.test(request.name()) && request.isPut(request.name()),
         StoreFault.TIME_OUT,
         Duration.ZERO);
     primary.saveWrites(scenario.holder, 3);
-    world.runFor(SHIPPING_TIME);
+    world.runFor(mergeTime);
     String deletedName =
         primary.store.getObjects().keySet().stream()
             .filter(name -> name.startsWith(ObjectNames.INTERVAL_PREFIX) && hasRecords(name))
@@ -326,6 +426,27 @@ class VerifiedPromotionScenarioTest {
     world.runFor(timeout.multipliedBy(2));
 
     assertThat(problems).hasSize(1);
+  }
+
+  @Test
+  void timesOutWhileOnlyPutsFail() {
+    SimulatedProcess process = world.startProcess("promoter");
+    List<String> problems = new ArrayList<>();
+    Duration timeout = Duration.ofSeconds(10);
+    var probe = new PrimaryProbe(process, process.getStore(), timeout.toNanos(), problems::add);
+    primary.store.addRule(
+        request -> request.isPut(ObjectNames.JOIN_FENCE), StoreFault.TIME_OUT, Duration.ZERO);
+    process.execute(probe::start);
+    process.execute(
+        () ->
+            new StoreClient(probe, process, () -> true)
+                .put(ObjectNames.JOIN_FENCE, ByteString.EMPTY, () -> {}));
+    world.runFor(timeout.minusSeconds(1));
+    assertThat(problems).isEmpty();
+
+    world.runFor(timeout.multipliedBy(3));
+
+    assertThat(problems).singleElement().asString().contains(ObjectNames.JOIN_FENCE);
   }
 
   private void saveUnshippedWrites() {
