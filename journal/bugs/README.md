@@ -7,6 +7,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [After one import, an edit in any later pause failed a new job](open/paused-edit-fails-job-after-old-import.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
+- [After a restore, a resent late event moves to an earlier invoice (open)](open/resent-late-event-changes-invoice.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
 - [A duplicated put stores erased content again, until the last sweep](open/duplicated-upload-after-erasure.md)
 - [A half-closed HTTP connection gets no answer (open)](open/half-closed-connection.md)
@@ -162,9 +163,12 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A restore sent one run's webhook under a second id, or with another body](fixed/ledger/restore-changes-webhook-of-edited-job.md)
 - [A restore charged a rescheduled job twice](fixed/ledger/restore-charges-moved-run-twice.md)
 - [A restore forgot a payment by `pay`](fixed/ledger/restore-forgets-payment.md)
+- [A restore guessed wrongly which invoice a paid one replaces](fixed/ledger/restore-guesses-replaced-invoice.md)
+- [A replica of 0.3.0 charged twice during or after a restore](fixed/ledger/restore-in-mixed-fleet.md)
 - [A restore moved a removed invoice's usage into a later period](fixed/ledger/restore-moves-usage-of-removed-invoice.md)
 - [A restore did not pause an organization whose job has over 512 bytes](fixed/ledger/restore-of-large-job-does-not-pause.md)
 - [A restore reopened a void invoice whose replacement was paid](fixed/ledger/restore-reopens-replaced-invoice.md)
+- [A second restore, or a replaced webhook job, repeated a run](fixed/ledger/restores-lose-job-record.md)
 - [A restore revived a cancelled job whose replacement was paid](fixed/ledger/restore-revives-replaced-job.md)
 - [A bulk retry resent collections that the provider had forgotten](fixed/ledger/retry-resends-expired-collection.md)
 - [A holder of 0ae465f skipped two runs for one invoice](fixed/ledger/reverted-edit-skips-period.md)
@@ -323,6 +327,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A paused import stored erased content again](fixed/operations/paused-import-stores-erased-pages.md)
 - [A repeated import with `enqueue` was a conflict](fixed/operations/repeated-import-with-enqueue.md)
 - [A repeated restore of rejections was a conflict](fixed/operations/repeated-restore-of-rejections.md)
+- [`resume --only-messages` released the wrong transfers](fixed/operations/only-messages-ignores-pauses.md)
 - [An export of a full organization could not be restored](fixed/operations/restore-above-size-limit.md)
 - [A restore between a run's old and new time billed the old price](fixed/operations/restore-bills-moved-run-at-old-price.md)
 - [The restore procedure billed an old run of an `event` job twice](fixed/operations/restore-bills-old-event-run.md)
