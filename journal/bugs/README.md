@@ -43,6 +43,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After an accepted zonal loss, an invoice repeated a number, and was paid for more than its charge](fixed/commit/accepted-loss-raises-no-epoch.md)
 - [After an accepted zonal loss, later transfers were never credited](fixed/commit/accepted-loss-blocks-transfers.md)
 - [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
+- [After an accepted zonal loss, a credited transfer stayed pending](fixed/commit/accepted-loss-leaves-transfer-pending.md)
+- [A standby kept writes that an accepted zonal loss had dropped](fixed/commit/standby-copies-dropped-writes.md)
 - [After an accepted zonal loss, a lossless promotion lost later writes](fixed/commit/accepted-loss-repeats-archived-versions.md)
 - [One batch over many keys stopped every replica](fixed/commit/batch-stalls-protocol-thread.md)
 - [A closed log retained its states and reservations](fixed/commit/closed-log-retains-memory.md)
