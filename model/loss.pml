@@ -2,7 +2,7 @@
  * Safety model of an accepted loss of zonal buckets (rules 63 and 64), for one key that a log has just acquired.
  * The log saves batches in its stream, commits roots, archives records and acknowledges the acquire. Its first batch
  * is the acquire, and each batch takes one number of a counter. An operator reads the root, raises the epoch, waits
- * for the successor, and accepts the loss of the batches after that root. The successor then seals the log, with all
+ * out the successor's lease, and accepts the loss of the batches after that root. The successor then seals the log, with all
  * batches or, if that root is still current, with those of the root. The holder may stop at any step.
  *
  * Properties: the archive has no dropped write, no receiver lacks the receipt of a pending message, some log keeps
@@ -14,7 +14,7 @@
 
 byte saved_batch, root_batch, archived_batch, dropped_receipt_batch, root_sequence = 1, accepted_sequence;
 byte epoch, successor_epoch, holder_epoch;
-bool is_sealed, has_old_custody = true;
+bool has_lease = true, is_sealed, has_old_custody = true;
 
 #ifdef MUTANT_ARCHIVE_BEFORE_ROOT
 #define ARCHIVABLE_BATCH saved_batch
@@ -54,7 +54,8 @@ active proctype operator() {
   read_sequence = root_sequence;
   epoch++;
 #ifndef MUTANT_DECLARE_BEFORE_POLL
-  successor_epoch == epoch;
+  /* After the wait, a read of the epoch from before the raise no longer gives a lease. */
+  atomic { has_lease = has_lease && successor_epoch == epoch };
 #endif
   accepted_sequence = read_sequence
 }
@@ -62,7 +63,7 @@ active proctype operator() {
 active proctype successor() {
   byte kept_batch;
   do
-  :: successor_epoch = epoch
+  :: atomic { successor_epoch = epoch; has_lease = true }
   :: atomic { kept_batch = saved_batch; is_sealed = true }; break
 #ifdef MUTANT_LOSS_COVERS_LATER_ROOTS
   :: atomic { accepted_sequence > 0 -> kept_batch = root_batch; is_sealed = true }; break
@@ -73,5 +74,11 @@ active proctype successor() {
   assert(archived_batch <= kept_batch);
   assert(dropped_receipt_batch <= kept_batch);
   assert(has_old_custody || kept_batch > 0);
+#ifndef MUTANT_NUMBER_WITHOUT_LEASE
+  if
+  :: has_lease
+  :: else -> successor_epoch = epoch
+  fi;
+#endif
   assert(kept_batch == saved_batch || successor_epoch > holder_epoch)
 }

@@ -44,7 +44,7 @@ class AcceptedDataLossTest {
           Codec.LONG,
           Codec.LONG,
           (transaction, unused) ->
-              transaction.isRestored() && transaction.findLossyRestoreTime() != null ? 1L : 0L);
+              transaction.findLossyRestoreTime() != null && transaction.isRestored() ? 1L : 0L);
 
   @TempDir Path directory;
   private final List<Emulator> zonalEmulators = new ArrayList<>();
@@ -103,6 +103,9 @@ class AcceptedDataLossTest {
               .withNamePattern("cluster$");
       assertThatThrownBy(() -> declareDuringStall(administration, clusterFault))
           .hasMessageContaining("has not read the object 'cluster'");
+      assertThat(replica.submit("acme", RequestId.random(), CHECK_LOSS, 0L).join().errorMessage())
+          .as("rule 63: the answer of a replica that lacks the epoch")
+          .contains("has not read the object 'cluster'");
       assertThat(administration.listSets().get(0).set().getBucketsList())
           .extracting(ZonalBucket::getDestroyed)
           .containsExactly(true, false, false);

@@ -4,8 +4,10 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,6 +124,22 @@ class RestoredInvoiceNumberTest extends RestoreFixture {
     target.startReplica();
 
     assertThat(createInvoice(target, "globex", "january")).isGreaterThan(1_000_000_000_000L);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the number of an organization that the export lacks")
+  void skipsLostNumbersInClusterThatHasSavedEventBeforeImport() throws Exception {
+    expectJson(0, source.importText("{'org':'acme'}"));
+    exportSource();
+    target.startReplica();
+    target.postEvent("other", "early", 1, Instant.now());
+    target.stopReplica();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    assertThat(createInvoice(target, "globex", "january"))
+        .as("the number of an organization that the export lacks")
+        .isGreaterThan(1_000_000_000_000L);
   }
 
   @Test

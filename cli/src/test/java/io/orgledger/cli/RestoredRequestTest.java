@@ -44,13 +44,28 @@ class RestoredRequestTest extends RestoreFixture {
       };
 
   @Test
-  @ExpectedFailure(message = "the result of a condition on a lost version")
   void failsConditionOnLostVersion() throws Exception {
     source.startReplica();
     putPlan(source, "exported");
     exportSource();
     long lostVersion = putPlan(source, "lost");
     expectJson(0, importBackup());
+
+    assertConditionFailsAfterOtherWrite(lostVersion);
+  }
+
+  @Test
+  void failsConditionOnVersionBeforeFinalExport() throws Exception {
+    source.startReplica();
+    putPlan(source, "first");
+    long exportedVersion = putPlan(source, "exported");
+    exportSource();
+    expectJson(0, target.runCommand("import", "--json", "--final-export", backup.toString()));
+
+    assertConditionFailsAfterOtherWrite(exportedVersion);
+  }
+
+  private void assertConditionFailsAfterOtherWrite(long sourceVersion) throws Exception {
     target.startReplica();
     putPlan(target, "other");
 
@@ -60,10 +75,10 @@ class RestoredRequestTest extends RestoreFixture {
             TRANSACTIONS_PATH,
             "conditional",
             "{'conditions':[{'name':'plan','entry_version':%d}],'operations':[{'type':'delete','name':'plan'}]}"
-                .formatted(lostVersion));
+                .formatted(sourceVersion));
 
     assertThat(response.path("code").asText())
-        .as("the result of a condition on a lost version: %s", response)
+        .as("the result of a condition on a version of the source: %s", response)
         .isEqualTo("condition_failed");
   }
 

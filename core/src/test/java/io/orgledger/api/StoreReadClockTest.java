@@ -56,6 +56,7 @@ class StoreReadClockTest {
           adapters.openSecondaryAdapters(),
           adapters.clusterId(),
           adapters.clusterRecord(),
+          adapters.isLossEpochCurrent(),
           adapters.hasImportMarkers(),
           adapters.network(),
           adapters.address(),

@@ -16,11 +16,21 @@ import java.util.TreeMap;
 final class EntryModel {
   private record Entry(String name, JsonNode value, long version) {}
 
+  /** An epoch time in microseconds, and so above every version that a primary can have lost. */
+  private static final long MIN_VERSION_OFFSET = 1_000_000_000_000_000L;
+
   private final Findings findings;
+  private final long cutVersion;
+
+  /** What {@code entry_version} adds to each version after the cut, or 0 until a read shows it. */
+  private long versionOffset;
+
   private Map<String, Entry> entries = new TreeMap<>();
 
-  EntryModel(Findings findings) {
+  /** {@code cutVersion} is the last version from a lost primary, or {@link Long#MAX_VALUE}. */
+  EntryModel(Findings findings, long cutVersion) {
     this.findings = findings;
+    this.cutVersion = cutVersion;
   }
 
   void applyTransaction(Call call) {
@@ -76,13 +86,30 @@ final class EntryModel {
                         entry.path("value"),
                         entry.path("entry_version").asLong()))
             .toList();
-    findings.checkEqual(TRANSACTIONS, "entries", List.copyOf(entries.values()), actual, read);
+    for (Entry entry : actual) {
+      Entry written = entries.get(entry.name());
+      if (versionOffset == 0 && written != null && written.version() > cutVersion) {
+        versionOffset = entry.version() - written.version();
+      }
+    }
+    List<Entry> expected =
+        entries.values().stream()
+            .map(entry -> new Entry(entry.name(), entry.value(), computeEntryVersion(entry)))
+            .toList();
+    findings.checkEqual(TRANSACTIONS, "entries", expected, actual, read);
+  }
+
+  private long computeEntryVersion(Entry entry) {
+    return entry.version() > cutVersion
+        ? entry.version() + Math.max(MIN_VERSION_OFFSET, versionOffset)
+        : entry.version();
   }
 
   private boolean isSatisfied(JsonNode condition) {
     Entry entry = entries.get(Json.getText(condition, "name"));
     return condition.has("exists")
         ? condition.path("exists").asBoolean() == (entry != null)
-        : condition.path("entry_version").asLong() == (entry == null ? 0 : entry.version());
+        : condition.path("entry_version").asLong()
+            == (entry == null ? 0 : computeEntryVersion(entry));
   }
 }

@@ -60,7 +60,7 @@ record PrimaryLossCheck(Findings findings, Call promotion, List<Call> calls) {
     return call.startMicros() < promotion.startMicros();
   }
 
-  private long getCutVersion() {
+  long getCutVersion() {
     return promotion.response().path("versions").path(calls.get(0).request().org()).asLong();
   }
 }

@@ -18,12 +18,12 @@ final class ReplayCheck {
   private final EntryModel entries;
   private final boolean hasInvoiceJob;
 
-  ReplayCheck(Findings findings, OrgHistory history, InvoiceNumbers numbers) {
+  ReplayCheck(Findings findings, OrgHistory history, InvoiceNumbers numbers, long cutVersion) {
     this.history = history;
     List<Call> jobs = history.listWrites(Kind.PUT_JOB);
     usage = new UsageModel(findings, jobs.stream().map(job -> job.request().target()).toList());
     invoices = new InvoiceModel(findings, usage, numbers, history.listCalls(Kind.WEBHOOK));
-    entries = new EntryModel(findings);
+    entries = new EntryModel(findings, cutVersion);
     hasInvoiceJob = jobs.stream().anyMatch(job -> JobCheck.getActionType(job).equals("invoice"));
   }
 

@@ -21,13 +21,14 @@ import java.util.function.Supplier;
 
 /**
  * Raises the loss epoch of a cluster whose replicas may be running, and waits until they have read
- * it. Any of them may take over a key that loses writes afterwards (safety rule 63).
+ * it or no longer trust the previous one. Any of them may take over a key that loses writes
+ * afterwards (safety rule 63).
  *
  * @param rootReader returns the roots of all members, by log id
  */
 record LossAnnouncement(Bucket bucket, BlockingShard shard, Supplier<Map<Long, Root>> rootReader) {
-  /** Above the interval in which a replica reads the {@code cluster} object. */
-  private static final long POLL_WAIT_NANOS = SECONDS.toNanos(11);
+  /** Also above the interval in which a replica reads the {@code cluster} object. */
+  private static final long LEASE_WAIT_NANOS = LossEpoch.LEASE_NANOS + SECONDS.toNanos(1);
 
   /** Above the time in which a running replica answers a challenge with a root. */
   private static final long CHALLENGE_WAIT_NANOS = SECONDS.toNanos(3);
@@ -45,7 +46,7 @@ record LossAnnouncement(Bucket bucket, BlockingShard shard, Supplier<Map<Long, R
     long epochMillis = LossEpoch.computeNextEpoch(bucket.getRecord(), System.currentTimeMillis());
     bucket.updateRecord(
         record -> LossEpoch.raiseEpoch(record, epochMillis, /* mayHaveDelivered= */ true));
-    sleepNanos(POLL_WAIT_NANOS);
+    sleepNanos(LEASE_WAIT_NANOS);
     // The roots of release 0.3.0 do not state the epoch.
     if (FeatureLevelStore.getLevel(bucket.getRecord()).isAtLeast(FeatureLevel.LEVEL_4)) {
       checkRunningLogs(epochMillis);

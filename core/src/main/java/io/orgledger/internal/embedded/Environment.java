@@ -9,6 +9,7 @@ import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.ObjectStore;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +30,8 @@ public interface Environment {
    * @param openSeparateStore returns the first shard for another loop, without a request
    * @param openSecondaryAdapters returns those of a secondary engine, without a request
    * @param clusterRecord returns the {@code cluster} object as it was last read
+   * @param isLossEpochCurrent whether a later call of {@code clusterRecord} has the epoch of every
+   *     loss so far
    * @param hasImportMarkers false if an earlier release created the cluster
    * @param address the host:port that peers connect to
    * @param serveClients lets remote clients submit to an engine
@@ -41,6 +44,7 @@ public interface Environment {
       BiFunction<EventLoop, Metrics, EngineAdapters> openSecondaryAdapters,
       String clusterId,
       Supplier<ClusterRecord> clusterRecord,
+      BooleanSupplier isLossEpochCurrent,
       boolean hasImportMarkers,
       Network network,
       String address,

@@ -85,6 +85,7 @@ public final class InMemoryEnvironment implements Environment {
             new EngineAdapters(new OffsetScheduler(otherLoop), openStore(otherLoop)),
         CLUSTER_ID,
         ClusterRecord::getDefaultInstance,
+        /* isLossEpochCurrent= */ () -> true,
         /* hasImportMarkers= */ true,
         endpoint,
         address,

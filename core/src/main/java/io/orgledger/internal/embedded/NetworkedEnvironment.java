@@ -12,6 +12,7 @@ import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.bucket.PromotionWatch;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.proto.Request;
+import io.orgledger.internal.store.LossEpoch;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.PeerKeys;
 import io.orgledger.internal.tcp.TcpNetwork;
@@ -136,6 +137,9 @@ public final class NetworkedEnvironment implements Environment {
             new EngineAdapters(otherLoop, bucket.openStore(otherLoop, otherMetrics)),
         bucket.getClusterId(),
         promotions.startPolling(peerKeys::getClusterRecord),
+        () ->
+            location.getZonalBuckets().isEmpty()
+                || peerKeys.getClusterRecordAgeNanos() < LossEpoch.LEASE_NANOS,
         bucket.getRecord().getImportsMarked(),
         network,
         NetUtil.toSocketAddressString(advertised.host(), port),

@@ -205,7 +205,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
         settings
             .execution()
             .divideLimits(factories.size())
-            .withClusterRecord(adapters.clusterRecord());
+            .withClusterRecord(adapters.clusterRecord(), adapters.isLossEpochCurrent());
     primaryMemory.raiseLimit(limits.memoryBytes());
     List<MemoryBudget> budgets = new ArrayList<>();
     List<EngineAssembler> assemblers = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.orgledger.internal.execution;
 
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -9,12 +10,15 @@ import java.util.function.Supplier;
  *
  * @param clusterRecord returns the {@code cluster} object, which says whether an export was
  *     imported
+ * @param isLossEpochCurrent whether a later call of {@code clusterRecord} has the epoch of every
+ *     loss so far
  */
 public record ClusterStatus(
     Supplier<ClusterRecord> clusterRecord,
+    BooleanSupplier isLossEpochCurrent,
     Supplier<FeatureLevel> featureLevel,
     CausalFloor causalFloor) {
   public ClusterStatus(Supplier<ClusterRecord> clusterRecord, Supplier<FeatureLevel> featureLevel) {
-    this(clusterRecord, featureLevel, new CausalFloor());
+    this(clusterRecord, /* isLossEpochCurrent= */ () -> true, featureLevel, new CausalFloor());
   }
 }

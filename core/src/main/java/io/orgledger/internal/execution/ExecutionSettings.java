@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -30,16 +31,25 @@ public record ExecutionSettings(
   }
 
   public ExecutionSettings withClusterRecord(Supplier<ClusterRecord> supplier) {
+    return withClusterRecord(supplier, /* isLossEpochCurrent= */ () -> true);
+  }
+
+  public ExecutionSettings withClusterRecord(
+      Supplier<ClusterRecord> supplier, BooleanSupplier isLossEpochCurrent) {
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
-        new ClusterStatus(supplier, cluster.featureLevel()));
+        new ClusterStatus(supplier, isLossEpochCurrent, cluster.featureLevel(), new CausalFloor()));
   }
 
   public ExecutionSettings withFeatureLevel(Supplier<FeatureLevel> supplier) {
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
-        new ClusterStatus(cluster.clusterRecord(), supplier, cluster.causalFloor()));
+        new ClusterStatus(
+            cluster.clusterRecord(),
+            cluster.isLossEpochCurrent(),
+            supplier,
+            cluster.causalFloor()));
   }
 }

@@ -97,6 +97,11 @@ class StateTransaction extends StateReader implements Transaction {
 
   @Override
   public @Nullable Instant findLossyRestoreTime() {
+    if (!cluster.isLossEpochCurrent().getAsBoolean()) {
+      throw new RejectedException(
+          ErrorCodes.UNAVAILABLE,
+          "the holder has not read the object 'cluster' recently, and could repeat a number");
+    }
     ClusterRecord record = cluster.clusterRecord().get();
     long keyMillis = findRestoreMark().orElse(record.getIncompleteImportMillis());
     long millis = Math.max(keyMillis, record.getLossyRestoreMillis());

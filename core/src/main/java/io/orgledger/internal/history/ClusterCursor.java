@@ -8,10 +8,12 @@ import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
 import io.orgledger.internal.store.Standbys;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,16 +82,20 @@ public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
                 encodeCursor(position.rewindToTime(cutTime), cluster));
   }
 
-  /** Only the primary has closed the times between the cut and the promotion. */
+  /** Only its primary has closed the times between a cut and its promotion. */
   private long inferIssuerId(ClusterRecord cluster) {
-    StandbyOrigin origin = cluster.getOrigin();
     long latestTime = position.getLatestTime();
-    return origin.getIsLossy()
-            && origin.getCutTime() != 0
-            && latestTime > origin.getCutTime()
-            && latestTime < MILLISECONDS.toMicros(origin.getPromotionMillis())
-        ? origin.getPrimary().getClusterId()
-        : getHistoryId(cluster);
+    return Stream.concat(
+            cluster.getEarlierLossyOriginsMap().values().stream(), Stream.of(cluster.getOrigin()))
+        .filter(
+            origin ->
+                origin.getIsLossy()
+                    && origin.getCutTime() != 0
+                    && latestTime > origin.getCutTime()
+                    && latestTime < MILLISECONDS.toMicros(origin.getPromotionMillis()))
+        .min(Comparator.comparingLong(StandbyOrigin::getPromotionMillis))
+        .map(origin -> origin.getPrimary().getClusterId())
+        .orElse(getHistoryId(cluster));
   }
 
   private static String formatId(long clusterId) {

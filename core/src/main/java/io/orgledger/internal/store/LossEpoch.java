@@ -1,6 +1,9 @@
 package io.orgledger.internal.store;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.StandbyOrigin;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,6 +13,12 @@ import java.util.TreeMap;
  * every counter that leaves a key derives its unused range from it.
  */
 public final class LossEpoch {
+  /**
+   * For how long after the start of its read a replica with zonal buckets trusts the epoch. Only an
+   * accepted zonal loss raises it under running replicas, and drops nothing within this time.
+   */
+  public static final long LEASE_NANOS = SECONDS.toNanos(20);
+
   private LossEpoch() {}
 
   /** Returns an epoch above all those of {@code record}, whatever {@code nowMillis} is. */
@@ -37,7 +46,12 @@ public final class LossEpoch {
   /** Gives {@code standby} the losses and the predecessors of {@code primary}. */
   public static ClusterRecord.Builder copyEpochs(
       ClusterRecord primary, ClusterRecord.Builder standby) {
+    StandbyOrigin origin = primary.getOrigin();
+    if (origin.getIsLossy()) {
+      standby.putEarlierLossyOrigins(origin.getPrimary().getClusterId(), origin);
+    }
     return standby
+        .putAllEarlierLossyOrigins(primary.getEarlierLossyOriginsMap())
         .setFirstRound(Math.max(standby.getFirstRound(), primary.getFirstRound()))
         .setLossyRestoreMillis(
             Math.max(standby.getLossyRestoreMillis(), primary.getLossyRestoreMillis()))

@@ -79,6 +79,10 @@ public final class PeerKeys {
   private boolean refreshing;
   private boolean refreshRequested;
   private volatile ClusterRecord cluster;
+
+  /** The start of the read of {@link #cluster}, which is set first. */
+  private volatile long clusterReadNanos = System.nanoTime();
+
   private volatile PeerIdentity identity;
   private volatile boolean closed;
 
@@ -121,6 +125,11 @@ public final class PeerKeys {
   /** Returns the {@code cluster} object as the latest poll read it. */
   public ClusterRecord getClusterRecord() {
     return cluster;
+  }
+
+  /** Returns the time since the start of the read of {@link #getClusterRecord}. Any thread. */
+  public long getClusterRecordAgeNanos() {
+    return System.nanoTime() - clusterReadNanos;
   }
 
   long getClusterId() {
@@ -192,7 +201,8 @@ public final class PeerKeys {
     refreshRequested = refreshing;
     if (!refreshing) {
       refreshing = true;
-      getObject(ObjectNames.CLUSTER, this::publishForEpoch);
+      long startNanos = System.nanoTime();
+      getObject(ObjectNames.CLUSTER, result -> publishForEpoch(readEpoch(result, startNanos)));
     }
   }
 
@@ -260,8 +270,7 @@ public final class PeerKeys {
     }
   }
 
-  private void publishForEpoch(GetResult clusterObject) {
-    long epoch = readEpoch(clusterObject);
+  private void publishForEpoch(long epoch) {
     if (isTlsRequired()) {
       List.copyOf(plaintextSockets).forEach(socket -> socket.close(TLS_REQUIRED));
     }
@@ -284,13 +293,14 @@ public final class PeerKeys {
         });
   }
 
-  private long readEpoch(GetResult clusterObject) {
+  private long readEpoch(GetResult clusterObject, long startNanos) {
     try {
       if (!(clusterObject instanceof Found found)) {
         throw new CorruptObjectException(ObjectNames.CLUSTER, "deleted");
       }
       cluster =
           ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
+      clusterReadNanos = startNanos;
       return cluster.getPeerKeyEpoch();
     } catch (CorruptObjectException e) {
       warningLog.logWarning(

@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyOrigin;
@@ -15,6 +16,7 @@ class ClusterCursorTest {
 
   private final ClusterRecord first =
       ClusterRecord.newBuilder().setClusterId(1).setFeatureLevel(4).build();
+  private final ClusterRecord firstAtLevel3 = first.toBuilder().setFeatureLevel(3).build();
   private final ClusterRecord second = promote(createStandby(first), 100);
   private final ClusterRecord third = promote(createStandby(second), 200);
 
@@ -59,6 +61,32 @@ class ClusterCursorTest {
 
     assertThat(LossEpoch.getLostAttemptsMillis(promote(createStandby(lossy.build()), 200)))
         .isEqualTo(5);
+  }
+
+  @Test
+  void refusesCursorOfLevel3PastCutOfEarlierLossyPromotion() {
+    ClusterRecord successor = promote(createStandby(createLossySecond()), 20_000);
+
+    for (ClusterRecord cluster : List.of(successor, promote(createStandby(successor), 30_000))) {
+      assertThat(findRefusal(firstAtLevel3, PartitionCursor.afterTime(100), cluster)).isNull();
+      assertThat(findRefusal(firstAtLevel3, PartitionCursor.afterTime(101), cluster))
+          .contains("dropped");
+    }
+  }
+
+  /** The old primary has served the consumer until after the promotion. */
+  @Test
+  @ExpectedFailure(message = "the refusal of the old primary's cursor")
+  void refusesCursorOfLevel3FromAfterLossyPromotion() {
+    assertThat(findRefusal(firstAtLevel3, PartitionCursor.afterTime(6_000), createLossySecond()))
+        .as("the refusal of the old primary's cursor")
+        .isNotNull();
+  }
+
+  private ClusterRecord createLossySecond() {
+    ClusterRecord.Builder lossy = second.toBuilder();
+    lossy.getOriginBuilder().setIsLossy(true).setCutTime(100).setPromotionMillis(5);
+    return lossy.build();
   }
 
   private static String findRefusal(

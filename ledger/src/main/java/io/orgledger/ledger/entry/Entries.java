@@ -2,6 +2,7 @@ package io.orgledger.ledger.entry;
 
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.storage.LedgerOperations.newQuery;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.Codec;
@@ -18,6 +19,7 @@ import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.storage.PagedScan;
 import io.orgledger.ledger.value.Rejections;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and stores the application's entries: JSON values by name. */
@@ -49,9 +51,19 @@ public final class Entries {
               Codecs.APPLICATION_ENTRY,
               ApplicationEntry.newBuilder()
                   .setValueJsonBytes(valueJson)
-                  .setVersion(transaction.getVersion())
+                  .setVersion(computeEntryVersion(transaction))
                   .build());
         });
+  }
+
+  /**
+   * A key repeats the versions of dropped writes, which callers may hold. So this adds the time of
+   * the latest loss in epoch microseconds, which stays below 2^53 (safety rule 63).
+   */
+  private static long computeEntryVersion(Transaction transaction) {
+    Instant lossTime = transaction.findLossyRestoreTime();
+    return transaction.getVersion()
+        + (lossTime == null ? 0 : MILLISECONDS.toMicros(lossTime.toEpochMilli()));
   }
 
   /** Returns the stored form of an entry, which has no name. */
