@@ -42,6 +42,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A declaration of two destroyed buckets lost writes that followed it](fixed/commit/declaration-covers-later-writes.md)
 - [After an accepted zonal loss, an invoice repeated a number, and was paid for more than its charge](fixed/commit/accepted-loss-raises-no-epoch.md)
 - [After an accepted zonal loss, later transfers were never credited](fixed/commit/accepted-loss-blocks-transfers.md)
+- [A replica that was paused during an accepted zonal loss repeated invoice numbers](fixed/commit/paused-replica-misses-loss-epoch.md)
 - [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
 - [After an accepted zonal loss, a credited transfer stayed pending](fixed/commit/accepted-loss-leaves-transfer-pending.md)
 - [A standby kept writes that an accepted zonal loss had dropped](fixed/commit/standby-copies-dropped-writes.md)
@@ -260,6 +261,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
 - [`promote --require-primary` finished a lossy promotion](fixed/operations/repeated-promotion-stays-lossy.md)
 - [A delayed copy of a key left its writes out of a promoted feed](fixed/operations/late-copy-after-incomplete-promotion.md)
+- [After a loss of writes, an `entry_version` condition matched another value](fixed/operations/entry-version-repeats-after-loss.md)
+- [A cursor of feature level 3 passed a lossy promotion once another had followed](fixed/operations/cursor-passes-earlier-promotion.md)
+- [A cursor of feature level 3 from after a lossy promotion is accepted (open)](open/level-3-cursor-passes-promotion.md)
+- [One saved write before a restore makes it repeat invoice numbers (open)](open/write-before-restore-repeats-numbers.md)
 - [`lossless true` lacked the organizations of an interrupted import](fixed/operations/lossless-promotion-lacks-import.md)
 - [A failed promotion left neither cluster serving](fixed/operations/failed-promotion-fences-primary.md)
 - [A deleted manifest of a standby lost writes or changes silently](fixed/operations/deleted-standby-manifest.md)

@@ -16,7 +16,7 @@ Three kinds of identifier do not derive from the epoch:
 | --- | --- | --- |
 | Feed cursors | They name their cluster, and a successor stores each predecessor's cut | An epoch in the cursor would refuse also those before the cut, and could not name the position at which to continue |
 | Versions in the archive | The archive never has a dropped write: it waits for a root (rule 64), and a promotion removes the records that its keys lack | With a jump of versions the feed would be ordered, but would count each resent event twice |
-| Versions that callers have seen | They repeat | A caller that resends its writes since the cut in order gets the same versions, so its `entry_version` conditions hold. A jump would fail all of them. A condition on a lost version can thus still match another value; no test shows that |
+| A key's versions | They repeat, but `entry_version` adds the epoch | At first it repeated too, so that resent conditions would hold. A tester then [overwrote a saved value](../../bugs/fixed/operations/entry-version-repeats-after-loss.md) |
 
 ## The accepted zonal loss
 
@@ -24,7 +24,7 @@ Three kinds of identifier do not derive from the epoch:
 | --- | --- | --- |
 | How does the archive avoid dropped writes? | An interval object waits for a root | To void records after the seal, which rewrites the archive and every standby. To replay them into the keys, which needs objects that may be ingested and deleted |
 | How does a key keep its custody? | Acknowledgements and the due index wait for a root | A scan of all heads after such a seal, during which `fsck` and `export` fail |
-| How does a successor know the epoch? | The command waits for the poll, and checks the roots of running logs | A read of `cluster` in each takeover, which slows every failover and misses a second handoff |
+| How does a successor know the epoch? | The command waits out a [lease on the epoch](../../bugs/fixed/commit/paused-replica-misses-loss-epoch.md), and checks the roots of running logs | A read of `cluster` in each takeover, which slows every failover and misses a second handoff |
 | Which writes may be dropped? | Those after the named roots of stopped logs | Those of all attached logs. My first version did that: a running log could then number an invoice in the new epoch and lose it, and healthy fleets got a gap |
 
 A checkpoint or a successor's head can still have a write whose change record the seal drops. The ledger then keeps a write of those last 2 s that the feed lacks, and a read of it gets 410.
