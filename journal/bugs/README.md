@@ -123,8 +123,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ledger
 
-- [Events without a timestamp in their request id skipped the rules of events](fixed/ledger/events-skip-window-of-request-ids.md)
-- [A transfer number named two transfers](fixed/ledger/transfer-number-names-two.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
 - [A cancelled job skipped a run when it got the same instants in another zone](fixed/ledger/cancelled-job-skips-run-in-other-zone.md)
 - [A cancelled job with a new time of day used the date of its former zone](fixed/ledger/cancelled-job-uses-date-of-former-zone.md)
@@ -138,9 +136,11 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A restore billed the period of a postponed run twice](fixed/ledger/disambiguated-invoice-id-covers-no-period.md)
 - [A cycle of edits added or dropped a run](fixed/ledger/edit-cycle-changes-run-count.md)
 - [The answer to an erased id confirmed its content](fixed/ledger/erased-id-confirms-content.md)
+- [Events without a timestamp in their request id skipped the rules of events](fixed/ledger/events-skip-window-of-request-ids.md)
 - [An invoice over 10,000 meters with format 1 history is quarantined](fixed/ledger/format1-invoice-is-quarantined.md)
 - [An edit that kept an hourly job's instants changed its webhook ids](fixed/ledger/hourly-edit-changes-periods.md)
 - [An hourly job lost a run when it moved by half an hour and back](fixed/ledger/hourly-job-skips-period.md)
+- [Listings failed over usage of an older quarter hour from a custom command](fixed/ledger/included-usage-of-older-quarter-hour.md)
 - [`hasInvoice` missed an invoice in an application command](fixed/ledger/invoice-lookup-outside-namespace.md)
 - [A job edit blocked the protocol thread](fixed/ledger/job-edit-blocks-protocol-thread.md)
 - [Jobs 1 ms apart ran in the wrong order](fixed/ledger/job-order-within-millisecond.md)
@@ -171,21 +171,22 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A restore moved a removed invoice's usage into a later period](fixed/ledger/restore-moves-usage-of-removed-invoice.md)
 - [A restore did not pause an organization whose job has over 512 bytes](fixed/ledger/restore-of-large-job-does-not-pause.md)
 - [A restore reopened a void invoice whose replacement was paid](fixed/ledger/restore-reopens-replaced-invoice.md)
-- [A second restore, or a replaced webhook job, repeated a run](fixed/ledger/restores-lose-job-record.md)
 - [A restore revived a cancelled job whose replacement was paid](fixed/ledger/restore-revives-replaced-job.md)
+- [A restore revived a run whose fee another invoice had charged](fixed/ledger/restore-revives-run-that-another-invoice-charged.md)
+- [A second restore, or a replaced webhook job, repeated a run](fixed/ledger/restores-lose-job-record.md)
 - [A bulk retry resent collections that the provider had forgotten](fixed/ledger/retry-resends-expired-collection.md)
 - [A holder of 0ae465f skipped two runs for one invoice](fixed/ledger/reverted-edit-skips-period.md)
 - [`createRunInvoice` wrote into the application's entries](fixed/ledger/run-invoice-outside-namespace.md)
 - [An edit that kept a run's instant changed its webhook id](fixed/ledger/same-instant-edit-changes-period.md)
 - [A settled collection was charged again under a new id](fixed/ledger/settled-collection-gets-new-id.md)
 - [A change of time zone dropped a run](fixed/ledger/time-zone-edit-drops-run.md)
+- [A transfer number named two transfers](fixed/ledger/transfer-number-names-two.md)
 - [Undone edits made a later edit add or drop a run](fixed/ledger/undone-edits-change-later-edit.md)
 - [An edit back restored a run, but not its period](fixed/ledger/undone-schedule-loses-periods.md)
 - [Many meters made every invoice too large](fixed/ledger/unpriced-meters-block-invoices.md)
 - [`void` needed no confirmation after a late payment of another amount](fixed/ledger/void-after-mismatched-payment.md)
 - [A full survivor ran no job of the logs that waited for memory](fixed/ledger/waiting-logs-run-no-jobs.md)
 - [Webhooks went only to the first address of the receiver](fixed/ledger/webhook-uses-first-address.md)
-- [Listings failed over usage of an older quarter hour from a custom command](fixed/ledger/included-usage-of-older-quarter-hour.md)
 
 ## Fixed: library
 

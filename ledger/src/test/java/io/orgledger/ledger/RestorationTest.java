@@ -545,6 +545,40 @@ class RestorationTest {
     assertThat(listInvoices()).extracting(Invoice::getTotal).containsExactly(0L, 4900L);
   }
 
+  @Test
+  void futureRunNeedsConfirmationIfAnUndoneEditHasMovedItsFeeToAnInvoice() {
+    Instant runTime = day.plus(5, ChronoUnit.DAYS);
+    runCommand(Jobs.PUT, createSetupJob(runTime).build());
+    cluster.advanceClock(Duration.ofSeconds(1));
+    runCommand(Jobs.PUT, createSetupJob(runTime.plus(30, ChronoUnit.DAYS)).build());
+    runCommand(Invoices.CREATE, createSetupJob(day).getInvoiceBuilder().setId("manual").build());
+    waitUntilPaid();
+
+    restoreVersion(1);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    cluster.advanceClock(Duration.ofDays(3));
+
+    waitUntil(() -> readSetupJob().getFailureCount() + readSetupJob().getRunCount() > 0);
+    assertThat(readSetupJob().getLastError()).contains("confirmation_required");
+  }
+
+  @Test
+  void runOfRevivedJobNeedsConfirmationIfAnotherJobHasChargedItsFee() {
+    runCommand(Organizations.PAUSE, Empty.INSTANCE);
+    runCommand(Jobs.PUT, createSetupJob(day).build());
+    runCommand(Jobs.PUT, createSetupJob(day).setId("plan").build());
+    cluster.advanceClock(Duration.ofSeconds(1));
+    runCommand(Jobs.CANCEL, "setup");
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntilPaid();
+
+    restoreVersion(3);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+
+    waitUntil(() -> readSetupJob().getFailureCount() + readSetupJob().getRunCount() > 0);
+    assertThat(readSetupJob().getLastError()).contains("confirmation_required");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void webhookThatWasSentAfterAnUndoneEditIsParked(boolean movesRun) {

@@ -70,7 +70,7 @@ public final class JobRestores {
     recordsByJob.forEach(
         (id, record) -> {
           if (JobStore.findJob(transaction, id) != null) {
-            unmatched.stream()
+            kept.stream()
                 .filter(
                     invoice ->
                         !parsePeriod(invoice).map(JobInvoiceId::jobId).equals(Optional.of(id)))

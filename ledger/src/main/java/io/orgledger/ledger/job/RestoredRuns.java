@@ -62,7 +62,7 @@ final class RestoredRuns {
     if (stored == null) {
       return OptionalLong.empty();
     }
-    if (stored.hasOtherInvoiceNumber() && mayRepeatReplacedRun()) {
+    if (stored.hasOtherInvoiceNumber()) {
       return OptionalLong.of(stored.getOtherInvoiceNumber());
     }
     JobDefinition definition = JobRuns.getNextDefinition(job);

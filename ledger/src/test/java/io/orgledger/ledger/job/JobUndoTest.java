@@ -175,6 +175,18 @@ class JobUndoTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1", "2"})
+  void confirmsRunOfJobThatIsCreatedAndEditedInThePauseOfAnImport(int restoreHours) {
+    JobState edited = state.exportState();
+    edited.lossyRestoreTime = edited.time.plus(Duration.ofHours(restoreHours));
+    edited.putOneTimeJob(edited.time.plus(Duration.ofHours(1)));
+    edited.time = edited.time.plus(Duration.ofHours(3));
+    putSchedules(edited, "0 0 1 1 *@UTC");
+
+    assertThatThrownBy(() -> edited.fireUntil(1)).hasMessageContaining("may have billed it");
+  }
+
   @Test
   @ExpectedFailure(message = "may have billed it")
   void runsEditedJobThatWasCreatedLongAfterAnImport() {

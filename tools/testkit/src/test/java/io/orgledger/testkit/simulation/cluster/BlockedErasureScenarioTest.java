@@ -22,14 +22,20 @@ class BlockedErasureScenarioTest {
   private static final String HEALTHY_KEY =
       Scenario.findKeys("c", "b", "a").findFirst().orElseThrow();
 
-  private final Scenario scenario =
-      new Scenario(
-          ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT.withRecordsInHeads()));
-  private final SimulatedReplica crashing = scenario.startReplica("a");
-  private final SimulatedReplica successor = scenario.startReplica("b");
-  private final SimulatedReplica survivor = scenario.startReplica("c");
+  private Scenario scenario;
+  private SimulatedReplica crashing;
+  private SimulatedReplica successor;
+  private SimulatedReplica survivor;
 
   BlockedErasureScenarioTest() {
+    startCluster(HistorySettings.DEFAULT);
+  }
+
+  private void startCluster(HistorySettings history) {
+    scenario = new Scenario(ClusterSettings.DEFAULT.withHistory(history));
+    crashing = scenario.startReplica("a");
+    successor = scenario.startReplica("b");
+    survivor = scenario.startReplica("c");
     scenario.saveWrite(survivor, scenario.createWrite(HEALTHY_KEY));
     scenario.saveWrites(crashing, 5);
   }
@@ -53,6 +59,7 @@ class BlockedErasureScenarioTest {
   @Test
   @ExpectedFailure(message = PENDING_ERASURE)
   void completesWhileHeadPutsOfAnotherKeyFail() {
+    startCluster(HistorySettings.DEFAULT.withRecordsInHeads());
     scenario.store.addRule(
         request -> Scenario.matchCommits(successor).test(request) && successor.holdsKey(KEY),
         StoreFault.TIME_OUT,
