@@ -1,6 +1,6 @@
 /*
- * Safety model of reserved rounds (rules 33 to 37), together with writes in a takeover's head (rule 22), idle heads
- * (rules 40 to 42) and the change records of heads (rule 49).
+ * Safety model of reserved rounds (rules 33 to 37) and early ends (rule 65), together with writes in a takeover's head
+ * (rule 22), idle heads (rules 40 to 42) and the change records of heads (rule 49).
  *
  * One key. Any replica may take it over, reserve, release or be sealed at any time. A head put lands at any later time,
  * also after its sender is sealed or has abandoned it. An offer arrives any number of times. A commit and a seal are one
@@ -49,6 +49,9 @@ byte etag_owners, waiters;
 /* By successor. A token is the round that it was issued for, and 0 once it is used or destroyed. */
 Offer offers[REPLICA_COUNT];
 byte tokens[REPLICA_COUNT];
+
+/* By log: the round that its holder has ended early and offered to anyone, with its last version; round 0 for none. */
+Offer early_offers[REPLICA_COUNT];
 
 /* Ghosts. is_indexed: the due index has the key. */
 byte saved_version, logged_change_count, landed_round, landed_log, acquired_round;
@@ -117,6 +120,14 @@ inline commit_write() {
 
 inline send_offer() { offers[successor].round = round + 1; offers[successor].base = base; offers[successor].last = version }
 
+inline end_round_early() {
+  early_offers[self].round = round; early_offers[self].last = version;
+  if
+  :: successor != NO_LOG -> send_offer()
+  :: else
+  fi
+}
+
 inline send_reservation() {
   if
   :: successor = (self + 1) % REPLICA_COUNT
@@ -133,6 +144,8 @@ inline reset_replica() {
 inline read_ended_round(id, r) {
   version = get_last_version(id, r); has_custodian = lists_round(id, r); change_count = (has_custodian -> 0 : change_count)
 }
+
+inline read_early_offer(id) { version = early_offers[id].last; has_custodian = true; change_count = 0 }
 
 proctype replica(byte self) {
   byte round, base, version, change_count, log_id, predecessor, successor = NO_LOG;
@@ -169,6 +182,13 @@ searching:
 
   if /* Rules 3 and 36. */
   :: atomic { log_id == NO_LOG -> has_custodian = true }
+  :: atomic { /* Rule 65: no log is read. */
+       log_id != NO_LOG && early_offers[log_id].round == round ->
+#ifdef REACH_TAKEOVER_BEFORE_RELEASE
+       assert(has_ended(log_id, round) || !has_bit(etag_owners, self));
+#endif
+       read_early_offer(log_id)
+     }
   :: atomic {
 #ifdef MUTANT_TAKEOVER_SKIPS_PREDECESSOR
        log_id != NO_LOG && has_ended(log_id, round) ->
@@ -184,6 +204,7 @@ searching:
 #endif
      if
      :: atomic { has_ended(predecessor, round - 1) -> read_ended_round(predecessor, round - 1) }
+     :: atomic { early_offers[predecessor].round == round - 1 -> read_early_offer(predecessor) }
      :: atomic { reset_replica(); goto searching }
      fi
   :: atomic { /* Rule 4. */
@@ -220,6 +241,12 @@ acquiring:
   :: skip
   fi;
 #endif
+#ifdef MUTANT_EARLY_END_BEFORE_ACQUIRE
+  if
+  :: atomic { end_round_early(); reset_replica(); goto searching }
+  :: skip
+  fi;
+#endif
   atomic { !logs[self].sealed -> commit_acquire() };
 
 holding:
@@ -244,6 +271,15 @@ holding:
      }
 #endif
   :: atomic { !is_waiting && successor == NO_LOG && round < MAX_ROUND -> send_reservation() } /* Rule 33. */
+  :: atomic { /* Rule 65. The holder may not know that it is sealed. Its release is a later step of its log. */
+       !is_waiting -> end_round_early();
+#ifndef MUTANT_WRITE_AFTER_EARLY_END
+       reset_replica(); goto searching
+#endif
+     }
+#ifdef MUTANT_EARLY_END_WITH_UNSAVED_WRITE
+  :: atomic { !is_waiting && version < MAX_VERSION -> version++; end_round_early(); reset_replica(); goto searching }
+#endif
   :: atomic { has_put_landed -> clear_bit(waiters, self) }
   :: atomic { /* Rule 6. */
        !is_waiting && successor == NO_LOG && !logs[self].sealed && logs[self].first < base -> logs[self].first = base
@@ -281,6 +317,7 @@ holding:
 #define run_log_steps(id) \
      d_step { puts[id].round != 0 -> land_put(id) } \
   :: d_step { !logs[id].sealed -> logs[id].sealed = true } \
+  :: d_step { !logs[id].sealed && logs[id].round != 0 && lists_round(id, early_offers[id].round) -> logs[id].released = true } \
   :: d_step { logs[id].round != 0 && may_drop(id) -> \
        logs[id].round = 0; logs[id].released = false; logs[id].first = 0; logs[id].last = 0 }
 

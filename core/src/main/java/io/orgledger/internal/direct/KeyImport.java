@@ -29,6 +29,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.stream.SlotScan;
 import io.orgledger.internal.stream.SlotStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,7 +73,10 @@ final class KeyImport {
   private @Nullable String awaitedRootEtag;
 
   private long waitDeadlineNanos;
-  private boolean sealAttempted;
+
+  /** An unstarted reserved round needs the seals of two logs. */
+  private final Set<Long> sealedLogIds = new HashSet<>();
+
   private long loadedVersion;
 
   private KeyImport(
@@ -232,12 +236,11 @@ final class KeyImport {
           });
     } else if (nowNanos - waitDeadlineNanos < 0) {
       operation.scheduler.schedule(POLL_INTERVAL_NANOS, this::loadKey);
-    } else if (sealAttempted || !awaitedRootEtag.equals(rootEtag)) {
+    } else if (!awaitedRootEtag.equals(rootEtag) || !sealedLogIds.add(root.root().getLogId())) {
       operation.failAsTimeout(
           "it has no saved write, but keeps receiving requests; stop them",
           /* limitedToKey= */ false);
     } else {
-      sealAttempted = true;
       awaitedRootEtag = null;
       sealLog(root);
     }

@@ -12,9 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A head whose round has ended in the store, with the round's writes that its snapshot lacks. It
- * can be built only from evidence, and {@link HeadStore#startRound} needs one, so no takeover can
- * skip a step of safety rule 3.
+ * A head whose round has ended, with the round's writes that its snapshot lacks. It can be built
+ * only from evidence, and {@link HeadStore#startRound} needs one, so no takeover can skip a step of
+ * safety rule 3.
  */
 public final class EndedRound {
   /** How the round ended. */
@@ -34,9 +34,16 @@ public final class EndedRound {
   private final List<Delta> deltas;
   private final Cause cause;
   private final boolean isListed;
+  private final boolean precedesRelease;
 
   private EndedRound(
-      Head head, @Nullable String etag, List<Delta> deltas, Cause cause, boolean isListed) {
+      Head head,
+      @Nullable String etag,
+      List<Delta> deltas,
+      Cause cause,
+      boolean isListed,
+      boolean precedesRelease) {
+    this.precedesRelease = precedesRelease;
     this.head = head;
     this.etag = etag;
     this.deltas = deltas;
@@ -44,7 +51,12 @@ public final class EndedRound {
     this.isListed = isListed;
   }
 
-  private EndedRound(StoredHead stored, List<Delta> deltas, Cause cause, boolean isListed) {
+  private EndedRound(
+      StoredHead stored,
+      List<Delta> deltas,
+      Cause cause,
+      boolean isListed,
+      boolean precedesRelease) {
     this(
         stored.skipsRound()
             ? stored.head().toBuilder().setRound(stored.head().getRound() + 1).build()
@@ -52,7 +64,8 @@ public final class EndedRound {
         stored.etag(),
         deltas,
         cause,
-        isListed);
+        isListed,
+        precedesRelease);
   }
 
   /** The evidence is the put itself, which the store accepts only if the key has no head. */
@@ -62,7 +75,8 @@ public final class EndedRound {
         null,
         List.of(),
         Cause.CREATED,
-        /* isListed= */ false);
+        /* isListed= */ false,
+        /* precedesRelease= */ false);
   }
 
   /** Returns null unless {@code stored} names no log. */
@@ -71,7 +85,11 @@ public final class EndedRound {
       return null;
     }
     return new EndedRound(
-        stored, List.of(), findCauseWithoutLog(stored.head()), /* isListed= */ false);
+        stored,
+        List.of(),
+        findCauseWithoutLog(stored.head()),
+        /* isListed= */ false,
+        /* precedesRelease= */ false);
   }
 
   private static Cause findCauseWithoutLog(Head head) {
@@ -108,22 +126,25 @@ public final class EndedRound {
         stored,
         records.getDeltas(head.getKey()),
         image.isOpen() ? Cause.RELEASED : Cause.SEALED,
-        isListed);
+        isListed,
+        /* precedesRelease= */ false);
   }
 
   /**
-   * Returns null unless {@code offer}, which follows a saved release, has the head of its round.
+   * Returns null unless {@code offer}, which follows the end of its round, has the head of its
+   * round.
    */
   public static @Nullable EndedRound findInOffer(Offer offer) {
     StoredHead stored = new StoredHead(offer.getHead(), offer.getHeadEtag());
     return offer.hasHead() && stored.matchesOffer(offer)
-        ? new EndedRound(stored, List.of(), Cause.RELEASED, /* isListed= */ true)
+        ? new EndedRound(
+            stored, List.of(), Cause.RELEASED, /* isListed= */ true, offer.getPrecedesRelease())
         : null;
   }
 
   /**
-   * Returns null unless {@code offer}, which follows a saved release or seal, has the records of
-   * the round of {@code stored}.
+   * Returns null unless {@code offer}, which follows the end of its round, has the records of the
+   * round of {@code stored}.
    */
   public static @Nullable EndedRound findInOffer(StoredHead stored, Offer offer, boolean sealed) {
     return offer.getHasRecords() && stored.matchesOffer(offer)
@@ -131,7 +152,8 @@ public final class EndedRound {
             stored,
             offer.getDeltasList(),
             sealed ? Cause.SEALED : Cause.RELEASED,
-            /* isListed= */ true)
+            /* isListed= */ true,
+            offer.getPrecedesRelease())
         : null;
   }
 
@@ -143,7 +165,12 @@ public final class EndedRound {
   /** Returns this round, once its key's creation marker is known to be stored. */
   EndedRound withMarker() {
     return new EndedRound(
-        head.toBuilder().setHasMarker(true).build(), etag, deltas, cause, isListed);
+        head.toBuilder().setHasMarker(true).build(),
+        etag,
+        deltas,
+        cause,
+        isListed,
+        precedesRelease);
   }
 
   public String getKey() {
@@ -162,6 +189,11 @@ public final class EndedRound {
   /** Returns whether the round's log lists it, and so has custody of the key (safety rule 9). */
   public boolean isListed() {
     return isListed;
+  }
+
+  /** Returns whether the evidence is an offer that its holder sent early (safety rule 65). */
+  boolean precedesRelease() {
+    return precedesRelease;
   }
 
   /** Returns null unless the key is idle, and so in the custody of the due index if it has work. */

@@ -53,6 +53,7 @@ public final class HeadStore {
             .setLogId(logId)
             .setHasMarker(previous.getHasMarker())
             .setIdsHaveRounds(store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3))
+            .setPrecedesRelease(ended.precedesRelease())
             .setChanges(ended.isListed() ? ByteString.EMPTY : previous.getChanges())
             .setNonce(random.nextLong())
             .setPutCount(previous.getPutCount() + 1)

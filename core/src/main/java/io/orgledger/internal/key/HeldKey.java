@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key from its takeover until its release is saved: its {@link HeldKeyState}, and what waits
- * for a change of that state. It calls no other component.
+ * One key from its takeover until its round ends: its {@link HeldKeyState}, and what waits for a
+ * change of that state. It calls no other component.
  */
 public final class HeldKey {
   private final LogKeyEntry listing;
@@ -232,7 +232,7 @@ public final class HeldKey {
     lastUseNanos = nowNanos;
   }
 
-  /** Keeps {@code call} until the state is loaded or the release is saved. */
+  /** Keeps {@code call} until the state is loaded or the round has ended. */
   void blockCall(Call call) {
     blockedCalls.add(call);
   }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The life cycle of a held key. A key whose release is requested goes on serving, and may load its
- * state for that, until the log builds the root that has the release.
+ * state for that, until the log builds the batch that has the release, or the round ends early.
  */
 enum HeldKeyState {
   /** The state is in memory. A round starts here. */
@@ -18,7 +18,7 @@ enum HeldKeyState {
   RELEASING,
   RELEASING_UNLOADED,
   RELEASING_LOADING,
-  /** The release is saved, and the key has left its table. */
+  /** The round has ended, and the key has left its table. */
   RELEASED;
 
   enum Event {
@@ -29,7 +29,7 @@ enum HeldKeyState {
     FINISH_LOAD,
     ABORT_LOAD,
     REQUEST_RELEASE,
-    SAVE_RELEASE
+    END_ROUND
   }
 
   /** Returns the state after {@code event}, or null if this state does not allow it. */
@@ -70,7 +70,7 @@ enum HeldKeyState {
             case LOADING -> RELEASING_LOADING;
             default -> null;
           };
-      case SAVE_RELEASE ->
+      case END_ROUND ->
           switch (this) {
             case RELEASING, RELEASING_UNLOADED, RELEASING_LOADING -> RELEASED;
             default -> null;

@@ -36,7 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -303,18 +303,36 @@ public final class KeyTable {
   }
 
   /**
-   * Like {@link #releaseKey}, but first reserves the next round for {@code successorLogId} if the
-   * key allows that. {@code onReleased} gets the reserved head, or null.
+   * Like {@link #releaseKey}, but if {@code mayEndEarly} holds, the key waits only until its writes
+   * are saved, and not for its release (safety rule 65).
    */
-  public void reserveAndReleaseKey(
-      HeldKey held, long successorLogId, long token, Consumer<@Nullable StoredHead> onReleased) {
-    var reserved = new AtomicReference<@Nullable StoredHead>();
-    reserver.reserveRoundIfAllowed(held, successorLogId, token, reserved::set);
-    releaseKey(held, () -> onReleased.accept(reserved.get()));
+  public void handOffKey(HeldKey held, BooleanSupplier mayEndEarly, Runnable onEnded) {
+    LogKeyEntry listing = held.getListing();
+    Runnable endEarly =
+        () -> {
+          if (mayEndEarly.getAsBoolean()) {
+            listing.allowEarlyEnd();
+          }
+        };
+    held.requestRelease(
+        () -> {
+          log.releaseKey(listing, () -> removeKey(held, onEnded));
+          // The caller may be in the middle of a checkpoint's completion.
+          scheduler.execute(log.getLifetime().bindTask(endEarly));
+        });
+  }
+
+  /**
+   * Reserves the next round for {@code successorLogId} if the key allows that. {@link #handOffKey}
+   * must follow at once, and waits for {@code onReserved}.
+   */
+  public void reserveRound(
+      HeldKey held, long successorLogId, long token, Consumer<StoredHead> onReserved) {
+    reserver.reserveRoundIfAllowed(held, successorLogId, token, onReserved);
   }
 
   private void removeKey(HeldKey held, Runnable onReleased) {
-    held.applyEvent(Event.SAVE_RELEASE);
+    held.applyEvent(Event.END_ROUND);
     keys.removeKey(held);
     indexKeys.remove(held);
     timers.updateKey(held);

@@ -59,6 +59,7 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
   private @Nullable Listing savedListing;
   private @Nullable List<Runnable> acquireCallbacks;
   private @Nullable Runnable onReleased;
+  private boolean allowsEarlyEnd;
 
   /** Whether the next commit has this key in its list. */
   boolean dirty;
@@ -173,7 +174,7 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
     return getVersion() == baseVersion;
   }
 
-  /** Returns whether the round accepts requests, which it does until a root has its release. */
+  /** Returns whether the round accepts requests: until a batch has its release, or an early end. */
   public boolean isServing() {
     return listing == Listing.LISTING_ACQUIRED;
   }
@@ -184,6 +185,20 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
 
   public boolean isReleaseSaved() {
     return savedListing == Listing.LISTING_RELEASED;
+  }
+
+  /** Returns whether no further write of the round can land (safety rules 2 and 65). */
+  public boolean hasEnded() {
+    return !isServing() && isAcquireSaved() && isSaved();
+  }
+
+  /**
+   * Ends the round, whose release is requested, as soon as its acquire and all its writes are
+   * saved. The callback of the release runs then, which may be at once (safety rule 65).
+   */
+  public void allowEarlyEnd() {
+    allowsEarlyEnd = true;
+    runReleaseCallbackIfEnded();
   }
 
   /** Runs {@code callback} once the round's acquire is saved, which may be at once. */
@@ -328,7 +343,7 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
 
   void drop() {
     checkInvariant(
-        isReleaseSaved(),
+        hasEnded(),
         "rule 9: key=%s round=%d: dropped while its saved listing is %s",
         key,
         round,
@@ -496,8 +511,14 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
       }
       waiter.callback().run();
     }
+    runReleaseCallbackIfEnded();
+  }
+
+  private void runReleaseCallbackIfEnded() {
     Runnable released = onReleased;
-    if (released != null && isReleaseSaved()) {
+    if (released != null
+        && (isReleaseSaved() || (allowsEarlyEnd && isAcquireSaved() && isSaved()))) {
+      listing = Listing.LISTING_RELEASED;
       onReleased = null;
       released.run();
     }

@@ -20,6 +20,7 @@ import io.orgledger.internal.proto.ReservingGrant;
 import io.orgledger.internal.proto.WarmHint;
 import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -27,13 +28,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The holder's side of a planned handoff. It proposes the keys that its view places elsewhere, in
- * batches, and serves each until its successor grants it. Then it commits the release and sends the
- * state, so the successor needs one head put and no read. For a successor on a zonal stream, and
- * for a large head, the holder makes that put before the release.
+ * batches, and serves each until its successor grants it. Once the key's writes are saved, it ends
+ * the round and sends the state, so the successor needs one head put and no read. For a successor
+ * on a zonal stream, and for a large head, the holder makes that put while it still serves.
  */
 final class HandoffSender {
   /**
@@ -80,6 +83,7 @@ final class HandoffSender {
   private final KeyTable keys;
   private final ReleasedRounds releasedRounds;
   private final PeerOutbox outbox;
+  private final Supplier<FeatureLevel> featureLevel;
   private final SaturationDetector saturation;
   private final Metrics.Counter releaseCount;
   private final Map<String, Move> moves = new LinkedHashMap<>();
@@ -116,6 +120,7 @@ final class HandoffSender {
       KeyTable keys,
       ReleasedRounds releasedRounds,
       PeerOutbox outbox,
+      Supplier<FeatureLevel> featureLevel,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.transfers = transfers;
@@ -123,6 +128,7 @@ final class HandoffSender {
     this.keys = keys;
     this.releasedRounds = releasedRounds;
     this.outbox = outbox;
+    this.featureLevel = featureLevel;
     saturation = new SaturationDetector(scheduler);
     releaseCount = metrics.getCounter("releases_total");
   }
@@ -357,15 +363,21 @@ final class HandoffSender {
     }
     removeMove(move);
     long successorLogId = move.successorLogId;
-    if (grant == null || !(isPinned || shouldReserveRound(move.held, grant))) {
-      keys.releaseKey(move.held, () -> sendKey(move.held, successorLogId, null));
-    } else {
-      keys.reserveAndReleaseKey(
-          move.held,
-          successorLogId,
-          grant.getToken(),
-          reserved -> sendKey(move.held, successorLogId, reserved));
+    HeldKey held = move.held;
+    var reserved = new AtomicReference<@Nullable StoredHead>();
+    if (grant != null && (isPinned || shouldReserveRound(held, grant))) {
+      keys.reserveRound(held, successorLogId, grant.getToken(), reserved::set);
     }
+    keys.handOffKey(
+        held,
+        () -> mayEndEarly(held, successorLogId),
+        () -> sendKey(held, successorLogId, reserved.get()));
+  }
+
+  /** A successor that has to read the log needs the saved release. */
+  private boolean mayEndEarly(HeldKey held, long successorLogId) {
+    return featureLevel.get().isAtLeast(FeatureLevel.LEVEL_4)
+        && releasedRounds.maySupplyWrites(held.getListing(), successorLogId);
   }
 
   /**

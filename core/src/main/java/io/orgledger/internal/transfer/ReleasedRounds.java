@@ -96,7 +96,7 @@ final class ReleasedRounds {
         : 0;
   }
 
-  /** Adds a round whose release is saved. */
+  /** Adds a round that has ended. */
   void addKey(LogKeyEntry listing) {
     onAcquired(listing.getKey(), listing.getRound());
     Entry entry = new Entry(listing);
@@ -160,6 +160,13 @@ final class ReleasedRounds {
     return offer;
   }
 
+  /** Returns whether a planned offer would now have all writes that the stored head lacks. */
+  boolean maySupplyWrites(LogKeyEntry listing, long successorLogId) {
+    KeyState state = listing.getState();
+    return hasSendWindow(successorLogId)
+        && (state == null ? listing.getLogBytes() : state.getBufferBytes()) <= maxOfferBytes;
+  }
+
   private boolean hasSendWindow(long successorLogId) {
     return suppliedBytesByLogId.getOrDefault(successorLogId, 0L) < MAX_SUPPLIED_BYTES;
   }
@@ -184,15 +191,16 @@ final class ReleasedRounds {
 
   Offer.Builder createOffer(LogKeyEntry listing) {
     checkInvariant(
-        listing.isReleaseSaved(),
-        "rule 3: key=%s round=%d is offered before its release is saved",
+        listing.hasEnded(),
+        "rule 3: key=%s round=%d is offered while it serves, or has an unsaved write",
         listing.getKey(),
         listing.getRound());
     return Offer.newBuilder()
         .setKey(listing.getKey())
         .setRound(listing.getRound())
         .setLogId(placement.getLogId())
-        .setCustodianLogId(placement.getLogId());
+        .setCustodianLogId(placement.getLogId())
+        .setPrecedesRelease(!listing.isReleaseSaved());
   }
 
   void runTick() {

@@ -109,7 +109,15 @@ public final class TransferCoordinator implements LocalKeys {
     releasedRounds =
         new ReleasedRounds(scheduler, placement, log, outbox, settings.maxOfferBytes());
     sender =
-        new HandoffSender(scheduler, transfers, placement, keys, releasedRounds, outbox, metrics);
+        new HandoffSender(
+            scheduler,
+            transfers,
+            placement,
+            keys,
+            releasedRounds,
+            outbox,
+            store::getFeatureLevel,
+            metrics);
     var tokens = new ReservationTokens(scheduler);
     receiver =
         new HandoffReceiver(

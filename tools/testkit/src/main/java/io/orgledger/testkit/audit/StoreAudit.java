@@ -5,10 +5,12 @@ import static io.orgledger.testkit.audit.Violation.check;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.due.DueIndex;
+import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.DueEntry;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.proto.RunReference;
 import io.orgledger.internal.proto.SegmentPart;
@@ -42,6 +44,7 @@ public final class StoreAudit {
   private static final int RUN_GENERATION_SHIFT = 44;
 
   private final Map<String, Found> objects;
+  private final boolean observesOffers;
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
   private final ArchiveAudit history;
@@ -80,11 +83,20 @@ public final class StoreAudit {
     /** The latest round whose head has ended a custody. */
     long unloggedRound;
 
+    /** Whether the round's release has landed, or its holder has ended it early. */
     boolean released;
+
     boolean hasMarker;
   }
 
-  public StoreAudit(Map<String, Found> objects) {
+  /**
+   * Creates an audit of {@code objects}.
+   *
+   * @param observesOffers whether {@link #auditOffer} gets every offer. Otherwise only the next
+   *     round's head shows an early end, and a write after that end is found once that round starts
+   */
+  public StoreAudit(Map<String, Found> objects, boolean observesOffers) {
+    this.observesOffers = observesOffers;
     this.objects = objects;
     history = new ArchiveAudit(objects, this::getSavedVersion, dependencies);
   }
@@ -252,6 +264,33 @@ public final class StoreAudit {
     quorum.auditLoss(bucketIndex);
   }
 
+  /** Audits an offer as it is sent. One that precedes its release ends the round (rule 65). */
+  public void auditOffer(Offer offer) {
+    AuditedKey audited = getKey(offer.getKey());
+    if (offer.getPrecedesRelease()
+        && offer.getRound() == audited.head.getRound()
+        && offer.getLogId() == audited.head.getLogId()) {
+      long lastVersion =
+          offer.getDeltasList().stream()
+              .mapToLong(Delta::getLastVersion)
+              .reduce(getBaseVersion(offer.getHead()), Math::max);
+      auditEarlyEnd(audited, lastVersion);
+    }
+  }
+
+  private static void auditEarlyEnd(AuditedKey audited, long lastVersion) {
+    check(
+        audited.highestAcquiredRound == audited.head.getRound()
+            && lastVersion <= audited.savedVersion,
+        "rule 65: key=%s: round %d ends at version %d, but only round %d and version %d are saved",
+        audited.head.getKey(),
+        audited.head.getRound(),
+        lastVersion,
+        audited.highestAcquiredRound,
+        audited.savedVersion);
+    audited.released = true;
+  }
+
   private void auditMarker(String name) {
     for (String key :
         ObjectNames.parseMarkerNames(ObjectNames.CREATION_MARKER_PREFIX, List.of(name))) {
@@ -388,7 +427,7 @@ public final class StoreAudit {
   /** The first record of the round of {@code reserved} starts that round. */
   private void auditReservedAcquire(AuditedKey audited, Head reserved) {
     check(
-        audited.released,
+        audited.released || !observesOffers,
         "rule 34: key=%s: the reserved round %d starts before the release of the round before",
         reserved.getKey(),
         reserved.getRound());
@@ -453,6 +492,9 @@ public final class StoreAudit {
         head.getKey(),
         head.getRound(),
         previous.getRound());
+    if (head.getPrecedesRelease() && !observesOffers) {
+      auditEarlyEnd(audited, getStartVersion(head));
+    }
     check(
         previous.getRound() == 0 || audited.released || !getLog(previous.getLogId()).isOpen(),
         "rule 2: key=%s: round %d starts, but the round before is neither released nor sealed",

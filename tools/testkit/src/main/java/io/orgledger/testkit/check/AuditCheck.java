@@ -33,7 +33,7 @@ public final class AuditCheck {
   public static final String BODY_PATTERN = ".*(heads|logs|changes|history)/.*";
 
   private final Map<String, Found> logObjects = new HashMap<>();
-  private final StoreAudit audit = new StoreAudit(logObjects);
+  private final StoreAudit audit = new StoreAudit(logObjects, /* observesOffers= */ false);
   private final String prefix;
   private final Findings findings;
   private boolean hasFailed;

@@ -5,10 +5,12 @@ import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.PeerMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,6 +46,7 @@ public final class SimulatedNetwork {
   private final Map<String, SimulatedProcess> processesByAddress = new LinkedHashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final LongAdder messageCount = new LongAdder();
+  private final List<Consumer<PeerMessage>> sendObservers = new ArrayList<>();
   private Lognormal latency = new Lognormal(0.3, 2);
   private long maxLatencyNanos = Long.MAX_VALUE;
   private Faults faults = Faults.NONE;
@@ -69,6 +72,11 @@ public final class SimulatedNetwork {
   }
 
   /** Drops the messages that match. The filter sees every message as it is sent. */
+  /** Has {@code observer} see each message when it is sent, even if it is lost. */
+  public void addSendObserver(Consumer<PeerMessage> observer) {
+    sendObservers.add(observer);
+  }
+
   public void setDropFilter(MessageFilter dropFilter) {
     this.dropFilter = dropFilter;
   }
@@ -210,6 +218,7 @@ public final class SimulatedNetwork {
         return;
       }
       messageCount.increment();
+      sendObservers.forEach(observer -> observer.accept(message));
       boolean connects =
           !(message.hasOwnership() && ownershipSenders.contains(address))
               && outboundAddresses.add(address);

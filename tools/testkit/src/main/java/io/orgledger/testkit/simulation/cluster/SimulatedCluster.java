@@ -84,7 +84,11 @@ public final class SimulatedCluster {
   public SimulatedCluster(SimulatedWorld world, ClusterSettings settings) {
     this.world = world;
     this.settings = settings;
-    audit = new StoreAudit(world.getStore().getObjects());
+    audit = new StoreAudit(world.getStore().getObjects(), /* observesOffers= */ true);
+    world
+        .getNetwork()
+        .addSendObserver(
+            message -> message.getOwnership().getOffersList().forEach(audit::auditOffer));
     world.getStore().addObserver(new AuditObserver(audit));
     model = new ReferenceModel(audit, world.getFeatureLevels());
     erasures = new ErasureCheck(world.getStore().getObjects(), audit, model);

@@ -33,9 +33,16 @@ class HeadWriteScenarioTest {
 
   @Test
   void savesWriteThatWaitedForReleaseWithoutCommit() {
+    // Only a key with an unsaved write waits for its release (safety rule 65).
+    HeldRequest commit = scenario.store.holdNext(Scenario.matchCommits(holder));
+    scenario.submitWrite(holder);
+    scenario.waitUntil(commit::isCaptured);
+    scenario.submitWrite(holder);
     boolean[] isReleasing = {false};
-    scenario.runAtRequest(Scenario.matchCommits(holder), 0, () -> isReleasing[0] = true);
     holder.drain(TIMEOUT);
+    scenario.world.runFor(Duration.ofMillis(20));
+    scenario.runAtRequest(Scenario.matchCommits(holder), 0, () -> isReleasing[0] = true);
+    commit.release();
     scenario.waitUntil(() -> isReleasing[0]);
     scenario.store.addRule(Scenario.matchCommits(successor), StoreFault.TIME_OUT, Duration.ZERO);
 

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
@@ -46,6 +47,8 @@ class HedgingScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void hedgesReleaseAtOnceOnlyIfWriteWaits(boolean writeWaits) {
+    // From level 4 on, a key without an unsaved write does not wait for its release (rule 65).
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
     SimulatedReplica holder = scenario.startReplica("a");
     scenario.startReplica("b");
     scenario.saveWrites(holder, 1);

@@ -10,6 +10,7 @@ import io.orgledger.internal.base.WriteStage;
 import io.orgledger.internal.base.WriteTiming;
 import io.orgledger.internal.routing.TimedWrite;
 import io.orgledger.internal.routing.WriteTimer;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.stream.StreamSettings;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,8 @@ class StageTimingScenarioTest {
 
   @Test
   void showsWaitForHandoff() {
+    // From level 4 on, a key without an unsaved write does not wait for its release (rule 65).
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
     Fleet fleet = startFleet();
     boolean[] isReleasing = {false};
     scenario.runAtRequest(Scenario.matchCommits(fleet.holder()), 0, () -> isReleasing[0] = true);

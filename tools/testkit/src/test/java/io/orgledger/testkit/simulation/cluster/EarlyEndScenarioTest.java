@@ -1,0 +1,163 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Offer;
+import io.orgledger.internal.proto.PeerMessage;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.testkit.simulation.HeldRequest;
+import io.orgledger.testkit.simulation.StoreFault;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A holder offers a key whose writes are saved before it has saved the release (rule 65). */
+class EarlyEndScenarioTest {
+  /** Too short for a seal of a log whose commits fail. */
+  private static final Duration STALL = Duration.ofMillis(400);
+
+  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT.withoutAttachments());
+  private final SimulatedReplica holder = scenario.startReplica("a");
+  private final SimulatedReplica successor = scenario.startReplica("b");
+  private final SimulatedReplica entryPoint = scenario.startReplica("c");
+  private final List<Offer> offers = new ArrayList<>();
+
+  EarlyEndScenarioTest() {
+    scenario.saveWrites(holder, 1);
+    scenario.world.runFor(Duration.ofSeconds(1));
+    scenario.world.getNetwork().addSendObserver(this::recordOffers);
+  }
+
+  @Test
+  void savesWriteAtSuccessorWhileReleaseIsUnsaved() {
+    Runnable repair = failCommits(holder);
+    holder.drain(TIMEOUT);
+    scenario.waitUntil(() -> !offers.isEmpty());
+
+    assertNextWrite(holder, /* round= */ 2, /* version= */ 2);
+
+    assertThat(scenario.getHead().getPrecedesRelease()).isTrue();
+    assertThat(scenario.audit.getRoot(holder.getLogId()).getState())
+        .isEqualTo(LogState.LOG_STATE_OPEN);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+    repair.run();
+    scenario.waitForLogState(holder.getLogId(), LogState.LOG_STATE_RETIRED);
+    assertThat(offers).as("the acknowledgement counts although it precedes the release").hasSize(1);
+  }
+
+  @Test
+  void offersKeyOnlyAfterItsLastWriteIsSaved() {
+    Runnable repair = failCommits(holder);
+    Call write = scenario.submitWrite(holder);
+    holder.drain(TIMEOUT);
+    scenario.world.runFor(STALL);
+    assertThat(offers).isEmpty();
+
+    repair.run();
+
+    assertThat(scenario.waitForResponse(write).getResponse().getRound()).isEqualTo(1);
+    scenario.waitUntil(() -> successor.holdsKey(KEY));
+    assertNextWrite(entryPoint, /* round= */ 2, /* version= */ 3);
+  }
+
+  @Test
+  void offersKeyOnlyAfterItsAcquireIsSaved() {
+    Runnable repair = failCommits(successor);
+    holder.drain(TIMEOUT);
+    scenario.waitUntil(() -> successor.holdsKey(KEY));
+    successor.drain(TIMEOUT);
+    scenario.world.runFor(STALL);
+    assertThat(offers).allMatch(offer -> offer.getRound() == 1);
+
+    repair.run();
+
+    scenario.waitUntil(() -> entryPoint.holdsKey(KEY));
+    assertNextWrite(entryPoint, /* round= */ 3, /* version= */ 2);
+  }
+
+  @Test
+  void keepsWritesIfHolderCrashesBeforeItsRelease() {
+    failCommits(holder);
+    holder.drain(TIMEOUT);
+    scenario.waitUntil(() -> successor.holdsKey(KEY));
+
+    holder.getProcess().crash();
+
+    assertNextWrite(entryPoint, /* round= */ 2, /* version= */ 2);
+    scenario.waitForLogState(holder.getLogId(), LogState.LOG_STATE_RETIRED);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+  }
+
+  @Test
+  void keepsWritesIfBothReplicasCrashWhileHeadPutIsDelayed() {
+    failCommits(holder);
+    HeldRequest put = scenario.store.holdNext(request -> request.isPut(HEAD_NAME));
+    holder.drain(TIMEOUT);
+    scenario.waitUntil(put::isCaptured);
+    holder.getProcess().crash();
+    successor.getProcess().crash();
+    assertNextWrite(entryPoint, /* round= */ 2, /* version= */ 2);
+
+    put.release();
+
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+    assertThat(scenario.getHead().getLogId()).isEqualTo(entryPoint.getLogId());
+  }
+
+  @Test
+  void movesKeyIfEarlyOfferIsLost() {
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) ->
+                message.getOwnership().getOffersList().stream()
+                    .anyMatch(Offer::getPrecedesRelease));
+    Runnable repair = failCommits(holder);
+    holder.drain(TIMEOUT);
+    scenario.waitUntil(() -> !offers.isEmpty());
+    Call write = scenario.submitWrite(holder);
+    scenario.world.runFor(STALL);
+    assertThat(scenario.getHead().getRound()).isEqualTo(1);
+
+    repair.run();
+
+    assertThat(scenario.waitForResponse(write).getResponse().getRound()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForReleaseBelowFeatureLevel4() {
+    var level3 = new Scenario(ClusterSettings.DEFAULT.withoutAttachments());
+    level3.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
+    level3.world.getNetwork().addSendObserver(this::recordOffers);
+    SimulatedReplica first = level3.startReplica("a");
+    SimulatedReplica second = level3.startReplica("b");
+    level3.saveWrites(first, 1);
+
+    first.drain(TIMEOUT);
+    level3.waitUntil(() -> second.holdsKey(KEY));
+
+    assertThat(offers).singleElement().matches(offer -> !offer.getPrecedesRelease());
+  }
+
+  private Runnable failCommits(SimulatedReplica replica) {
+    return scenario.store.addRule(Scenario.matchCommits(replica), StoreFault.FAIL, Duration.ZERO);
+  }
+
+  private void recordOffers(PeerMessage message) {
+    message.getOwnership().getOffersList().stream()
+        .filter(offer -> offer.getKey().equals(KEY))
+        .forEach(offers::add);
+  }
+
+  private void assertNextWrite(SimulatedReplica replica, long round, long version) {
+    Call write = scenario.saveWrite(replica, scenario.createWrite(KEY));
+    assertThat(write.getResponse().getRound()).as("round").isEqualTo(round);
+    assertThat(write.getResponse().getVersion()).as("version").isEqualTo(version);
+  }
+}
