@@ -52,7 +52,7 @@ No head saves a write while writes have records. Every such write then has one c
 - **Cost:** the second row of the first table. On 16 real replicas the handoff p99 was 117 to 122 ms without head writes, against 90 and 96. A takeover also answers no resend before its head put.
 - Heads of 0.3.0 can have records, so the code that carries them stays. `HistorySettings.savesRecordsInHeads` lets the simulator produce such heads; no flag or builder sets it.
 - A fenced process of 0.3.0 can still save a head write late, which is a known issue.
-- To win the time back, reserve the rounds of only the keys with recent writes, or let a registration replace the heads of ended rounds with a mark.
+- [Early ends](early-end.md) have since won the time of a planned handoff back. For that of a crash, a registration could replace the heads of ended rounds with a mark.
 
 ## Wrong guesses
 

@@ -42,4 +42,4 @@ The attempt of a message does wait, since [a lost completion blocked later trans
 | p99 of the 200 to 290 bracketed writes, ms | 111; 88; 139 | 126; 109; 158 |
 | Median from SIGTERM to the exit, s | 13.0; 12.9; 13.0 | 13.2; 13.1; 13.0 |
 
-The bracketed p99 is the third slowest write or so, but is higher in each seed. Its cause was not traced.
+The bracketed p99 is the third slowest write or so, but is higher in each seed. [That was noise](../ownership/early-end.md#the-zonal-figures-of-rule-64).
