@@ -167,6 +167,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [cost](decisions/store/cost.md) | The bill by cause; checkpoints of full buffers, id pages without placeholders, truncated filters | Its choice of filter widths is superseded by [filter-memory](decisions/state/filter-memory.md) |
 | [shard-layout](decisions/store/shard-layout.md) | Each shard records its position | Current |
 | [store-addresses](decisions/store/store-addresses.md) | Requests are spread over the store's IP addresses | Current |
+| [store-client](decisions/store/store-client.md) | The store client writes HTTP and signatures itself, and opens few connections at a time | Current |
 | [store-concurrency](decisions/store/store-concurrency.md) | A concurrency limit that ignores random throttling | Current |
 | [store-contract](decisions/store/store-contract.md) | Each violation of the store contract gives a named error | Current |
 | [store-limits](decisions/store/store-limits.md) | Commits under S3's request limits | Current |

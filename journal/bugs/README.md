@@ -447,6 +447,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [One slow store response blocked all reads of a page](fixed/store/slow-download-blocks-page.md)
 - [An interim response gave a store request another's response](fixed/store/store-interim-response.md)
 - [One truncated response counted as a damaged object](fixed/store/truncated-store-response.md)
+- [A secondary engine's large put ran on the first engine's store thread](fixed/store/large-put-on-wrong-thread.md)
 
 ## Fixed: structure
 

@@ -1,11 +1,14 @@
 package io.orgledger.internal.azure;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
-import io.orgledger.internal.base.HttpOrigin;
 import io.orgledger.internal.http.ObjectRequests;
+import io.orgledger.internal.http.OutgoingRequest;
 import io.orgledger.internal.http.StoreDialect;
+import io.orgledger.internal.http.StoreEndpoint;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -15,15 +18,12 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.StoreCapabilities;
 import io.vertx.core.Future;
-import io.vertx.core.MultiMap;
 import java.net.URI;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** The API of Azure Blob Storage, with one block blob for each object. */
@@ -37,7 +37,7 @@ public final class AzureDialect implements StoreDialect {
 
   private final Shard shard;
   private final SharedKeySigner signer;
-  private final SdkHttpRequest containerRequest;
+  private final StoreEndpoint container;
 
   public AzureDialect(StoreLocation location, Shard shard, LongSupplier wallMillis) {
     this.shard = shard;
@@ -48,15 +48,9 @@ public final class AzureDialect implements StoreDialect {
     if (endpoint == null) {
       endpoint = URI.create("https://" + account + ".blob.core.windows.net");
     }
-    HttpOrigin server = HttpOrigin.parseUrl(endpoint.toString());
-    containerRequest =
-        SdkHttpRequest.builder()
-            .method(SdkHttpMethod.GET)
-            .protocol(endpoint.getScheme())
-            .host(server.host())
-            .port(server.port())
-            .encodedPath((isAccountInPath ? "/" + account : "") + "/" + shard.bucket())
-            .build();
+    container =
+        StoreEndpoint.of(
+            endpoint, "", (isAccountInPath ? "/" + account : "") + "/" + shard.bucket());
   }
 
   private static byte[] decodeAccountKey(StoreLocation location) {
@@ -78,44 +72,37 @@ public final class AzureDialect implements StoreDialect {
   }
 
   @Override
-  public String getHost() {
-    return containerRequest.host();
-  }
-
-  @Override
-  public boolean usesTls() {
-    return containerRequest.protocol().equals("https");
+  public StoreEndpoint getEndpoint() {
+    return container;
   }
 
   @Override
   public Call<GetResult> buildGet(GetRequest request) {
     return ObjectRequests.buildGet(
-        request, newBlobRequest(request.name()), AzureReplies::parseGetError);
+        request, newBlobRequest(HttpMethod.GET, request.name()), AzureReplies::parseGetError);
   }
 
   @Override
   public Call<PutResult> buildPut(String name, ByteString body, PutCondition condition) {
-    SdkHttpRequest.Builder builder =
-        ObjectRequests.setPut(newBlobRequest(name), condition)
-            .putHeader("x-ms-blob-type", "BlockBlob");
-    return new Call<>(builder.build(), body, reply -> AzureReplies.parsePutReply(condition, reply));
+    OutgoingRequest request =
+        ObjectRequests.setCondition(newBlobRequest(HttpMethod.PUT, name), condition)
+            .setHeader("x-ms-blob-type", "BlockBlob");
+    return new Call<>(request, body, reply -> AzureReplies.parsePutReply(condition, reply));
   }
 
   @Override
   public Call<ListResult> buildList(String prefix, @Nullable String continuationToken) {
     // The default page of 5,000 would take five times the memory that callers expect.
-    SdkHttpRequest.Builder builder =
-        newContainerRequest("list").putRawQueryParameter("maxresults", "1000");
+    OutgoingRequest request =
+        newContainerRequest(HttpMethod.GET, "list").setParameter("maxresults", "1000");
     if (!(shard.prefix() + prefix).isEmpty()) {
-      builder.putRawQueryParameter("prefix", shard.prefix() + prefix);
+      request.setParameter("prefix", shard.prefix() + prefix);
     }
     if (continuationToken != null) {
-      builder.putRawQueryParameter("marker", continuationToken);
+      request.setParameter("marker", continuationToken);
     }
     return new Call<>(
-        builder.build(),
-        ByteString.EMPTY,
-        reply -> AzureReplies.parseListReply(shard.prefix(), reply));
+        request, ByteString.EMPTY, reply -> AzureReplies.parseListReply(shard.prefix(), reply));
   }
 
   /** Builds a Blob Batch, whose parts are signed requests. */
@@ -123,35 +110,31 @@ public final class AzureDialect implements StoreDialect {
   public Call<DeleteResult> buildDelete(List<String> names) {
     StringBuilder body = new StringBuilder();
     for (int index = 0; index < names.size(); index++) {
-      SdkHttpRequest part =
+      OutgoingRequest part =
           signer.signRequest(
-              newBlobRequest(names.get(index)).method(SdkHttpMethod.DELETE).build(),
-              /* bodyBytes= */ 0);
+              newBlobRequest(HttpMethod.DELETE, names.get(index)), /* bodyBytes= */ 0);
       body.append("--" + BOUNDARY + "\r\nContent-Type: application/http\r\n")
           .append("Content-Transfer-Encoding: binary\r\nContent-ID: " + index + "\r\n\r\n")
-          .append("DELETE " + part.encodedPath() + " HTTP/1.1\r\n");
-      part.forEachHeader((name, values) -> body.append(name + ": " + values.get(0) + "\r\n"));
+          .append("DELETE " + part.getPath() + " HTTP/1.1\r\n");
+      part.getHeaders().remove("Host");
+      part.getHeaders().forEach((name, value) -> body.append(name + ": " + value + "\r\n"));
       body.append("Content-Length: 0\r\n\r\n");
     }
     return new Call<>(
-        newContainerRequest("batch")
-            .method(SdkHttpMethod.POST)
-            .putHeader("Content-Type", "multipart/mixed; boundary=" + BOUNDARY)
-            .build(),
+        newContainerRequest(HttpMethod.POST, "batch")
+            .setHeader("Content-Type", "multipart/mixed; boundary=" + BOUNDARY),
         ByteString.copyFromUtf8(body.append("--" + BOUNDARY + "--\r\n").toString()),
         reply -> AzureReplies.parseDeleteReply(names.size(), reply));
   }
 
   @Override
-  public Future<SdkHttpRequest> signRequest(
-      SdkHttpRequest request, ByteString body, boolean isUrgent) {
+  public Future<OutgoingRequest> signRequest(OutgoingRequest request, int bodyBytes) {
     return Future.succeededFuture(
-        signer.signRequest(
-            request.toBuilder().putHeader("x-ms-version", API_VERSION).build(), body.size()));
+        signer.signRequest(request.setHeader("x-ms-version", API_VERSION), bodyBytes));
   }
 
   @Override
-  public boolean closesConnection(int status, MultiMap headers) {
+  public boolean closesConnection(int status, HttpHeaders headers) {
     return false;
   }
 
@@ -160,17 +143,17 @@ public final class AzureDialect implements StoreDialect {
     return shard.toString();
   }
 
-  private SdkHttpRequest.Builder newContainerRequest(String operation) {
-    return containerRequest.toBuilder()
-        .putRawQueryParameter("restype", "container")
-        .putRawQueryParameter("comp", operation);
+  private OutgoingRequest newContainerRequest(HttpMethod method, String operation) {
+    return container
+        .createRequest(method)
+        .setParameter("restype", "container")
+        .setParameter("comp", operation);
   }
 
-  private SdkHttpRequest.Builder newBlobRequest(String name) {
-    return containerRequest.toBuilder()
-        .encodedPath(
-            containerRequest.encodedPath()
-                + "/"
-                + SdkHttpUtils.urlEncodeIgnoreSlashes(shard.prefix() + name));
+  private OutgoingRequest newBlobRequest(HttpMethod method, String name) {
+    return new OutgoingRequest(
+        container,
+        method,
+        container.path() + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(shard.prefix() + name));
   }
 }

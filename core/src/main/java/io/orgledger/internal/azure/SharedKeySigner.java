@@ -3,16 +3,15 @@ package io.orgledger.internal.azure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.DateFormatter;
+import io.orgledger.internal.http.OutgoingRequest;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import software.amazon.awssdk.http.SdkHttpRequest;
 
 /** Authorizes requests with an account's key. Not thread-safe. */
 final class SharedKeySigner {
@@ -46,32 +45,29 @@ final class SharedKeySigner {
   }
 
   @SuppressWarnings("JavaUtilDate") // Netty's formatter takes one.
-  SdkHttpRequest signRequest(SdkHttpRequest unsigned, int bodyBytes) {
-    SdkHttpRequest.Builder request =
-        unsigned.toBuilder()
-            .putHeader("x-ms-date", DateFormatter.format(new Date(wallMillis.getAsLong())));
+  OutgoingRequest signRequest(OutgoingRequest request, int bodyBytes) {
+    request.setHeader("x-ms-date", DateFormatter.format(new Date(wallMillis.getAsLong())));
     // The two empty lines are Content-Encoding and Content-Language.
-    StringBuilder text = new StringBuilder(request.method().name()).append("\n\n\n");
+    StringBuilder text = new StringBuilder(request.getMethod().name()).append("\n\n\n");
     text.append(bodyBytes == 0 ? "" : bodyBytes).append('\n');
     for (String name : STANDARD_HEADERS) {
-      text.append(request.firstMatchingHeader(name).orElse("")).append('\n');
+      text.append(request.getHeaders().getOrDefault(name, "")).append('\n');
     }
     // The map of headers is sorted.
-    request.forEachHeader(
-        (name, values) -> {
-          if (name.startsWith("x-ms-")) {
-            text.append(name.toLowerCase(Locale.ROOT))
-                .append(':')
-                .append(values.get(0))
-                .append('\n');
-          }
-        });
-    text.append('/').append(account).append(request.encodedPath());
-    new TreeMap<>(request.rawQueryParameters())
+    request
+        .getHeaders()
         .forEach(
-            (name, values) -> text.append('\n').append(name).append(':').append(values.get(0)));
+            (name, value) -> {
+              if (name.startsWith("x-ms-")) {
+                text.append(name.toLowerCase(Locale.ROOT)).append(':').append(value).append('\n');
+              }
+            });
+    text.append('/').append(account).append(request.getPath());
+    request
+        .getParameters()
+        .forEach((name, value) -> text.append('\n').append(name).append(':').append(value));
     String signature =
         Base64.getEncoder().encodeToString(mac.doFinal(text.toString().getBytes(UTF_8)));
-    return request.putHeader("Authorization", "SharedKey " + account + ":" + signature).build();
+    return request.setHeader("Authorization", "SharedKey " + account + ":" + signature);
   }
 }

@@ -5,8 +5,8 @@ import io.orgledger.internal.azure.AzureDialect;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.s3.S3Credentials;
 import io.orgledger.internal.s3.S3Dialects;
-import io.orgledger.internal.s3.S3Signer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the clients of a location's shards, which share its credentials. It sends no request. */
@@ -14,29 +14,29 @@ final class ShardOpener {
   private final StoreLocation location;
 
   /** Null for Azure, which needs no AWS settings. */
-  private final @Nullable S3Signer signer;
+  private final @Nullable S3Credentials credentials;
 
   /** Blocks for the credentials, which {@code loop} then renews. */
   ShardOpener(EventLoop loop, StoreLocation location) {
     this.location = location;
-    signer =
+    credentials =
         location.getShards().get(0).azureAccount() == null
-            ? new S3Signer(loop.getStoreContext(), location)
+            ? new S3Credentials(loop.getStoreContext(), location)
             : null;
   }
 
   /** Returns the region of the requests' signatures; empty for Azure. */
   String getRegion() {
-    return signer == null ? "" : signer.getRegion();
+    return credentials == null ? "" : credentials.getRegion();
   }
 
   HttpObjectStore openShard(
       EventLoop loop, StoreLocation.Shard shard, Metrics metrics, String metricPrefix) {
     return new HttpObjectStore(
         loop,
-        signer == null
+        credentials == null
             ? new AzureDialect(location, shard, loop::getWallMillis)
-            : S3Dialects.createDialect(location, shard, signer),
+            : S3Dialects.createDialect(location, shard, credentials),
         location.getTrustedCertificates(),
         metrics,
         metricPrefix);

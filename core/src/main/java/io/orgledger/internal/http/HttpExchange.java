@@ -1,33 +1,24 @@
 package io.orgledger.internal.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.orgledger.internal.loop.Channels;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.http.impl.HttpClientConnection;
 import io.vertx.core.internal.ContextInternal;
-import io.vertx.core.internal.buffer.BufferInternal;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
  * One signed HTTP request and its response, with no retry. Its deadline starts again whenever a
@@ -41,26 +32,32 @@ final class HttpExchange {
   /** A transfer advances by this much within each timeout, or else it has stalled. */
   private static final int PROGRESS_BYTES = 32 << 10;
 
+  static final long MAX_UNSENT_BYTES = 2L * PROGRESS_BYTES;
+
   private static final int MAX_INITIAL_BUFFER_BYTES = 256 << 20;
 
   /** These bound the connections that stay open after a timeout, each with about 8 KB of heap. */
-  static final int MAX_EXPIRED_WRITE_COUNT =
+  private static final int MAX_EXPIRED_WRITE_COUNT =
       (int) Math.min(4096, Runtime.getRuntime().maxMemory() / (56 << 10));
 
   private static final long EXPIRED_WRITE_TIMEOUT_MILLIS = 60_000;
 
   private final ContextInternal context;
-  private final HttpClient client;
+  private final ConnectionPool connections;
   private final StoreDialect dialect;
   private final HostAddresses addresses;
   private final RequestLimiter limiter;
   private final boolean isUrgent;
   private final Promise<HttpReply> promise = Promise.promise();
+  private final Promise<StoreConnection> lease = Promise.promise();
   private HostAddresses.@Nullable Attempt attempt;
-  private @Nullable HttpClientRequest request;
+
+  /** Null before the request is written, and once its response has ended. */
+  private @Nullable StoreConnection connection;
+
+  private boolean isWrite;
   private @Nullable ScheduledFuture<?> timer;
   private long receivedProgressBytes;
-  private boolean hasSentBody;
 
   /** Progress does not extend a hedge's deadline, which bounds its cost on a slow link. */
   private boolean isHedge;
@@ -70,27 +67,17 @@ final class HttpExchange {
 
   HttpExchange(
       ContextInternal context,
-      HttpClient client,
+      ConnectionPool connections,
       StoreDialect dialect,
       HostAddresses addresses,
       RequestLimiter limiter,
       boolean isUrgent) {
     this.context = context;
-    this.client = client;
+    this.connections = connections;
     this.dialect = dialect;
     this.addresses = addresses;
     this.limiter = limiter;
     this.isUrgent = isUrgent;
-  }
-
-  /** Prepares a new connection for exchanges. */
-  static void configureConnection(HttpConnection connection) {
-    ChannelHandlerContext handler = ((HttpClientConnection) connection).channelHandlerContext();
-    InterimResponseFilter.addToConnection(connection);
-    // The request reports the failure. Without a handler, Vert.x logs an error for each connection.
-    connection.exceptionHandler(error -> {});
-    // Otherwise the kernel accepts megabytes at once, and an upload shows no progress after that.
-    handler.channel().config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * PROGRESS_BYTES);
   }
 
   /**
@@ -98,27 +85,30 @@ final class HttpExchange {
    * complete, the caller must call {@link #finishAttempt}.
    */
   Future<HttpReply> sendRequest(
-      SdkHttpRequest signed, Object requestKey, ByteString body, long baseTimeoutMillis) {
-    String query = signed.encodedQueryParameters().map(text -> "?" + text).orElse("");
-    RequestOptions options =
-        new RequestOptions()
-            .setMethod(HttpMethod.valueOf(signed.method().name()))
-            .setSsl(signed.protocol().equals("https"))
-            .setHost(signed.host())
-            .setPort(signed.port())
-            .setURI(signed.encodedPath() + query)
-            .setConnectTimeout(baseTimeoutMillis);
-    signed.forEachHeader((name, values) -> options.putHeader(name, values.get(0)));
+      OutgoingRequest signed, Object requestKey, ByteString body, long baseTimeoutMillis) {
+    boolean isGet = signed.getMethod().equals(HttpMethod.GET);
+    isWrite = !isGet && !signed.getHeaders().containsKey("Expect");
+    if (isWrite) {
+      signed.getHeaders().put("Content-Length", Integer.toString(body.size()));
+    }
     setDeadline(baseTimeoutMillis, body.size());
-    if (!isHedge && options.getMethod().equals(HttpMethod.GET)) {
+    if (!isHedge && isGet) {
       hedgeSender = () -> sendHedge(signed, requestKey, baseTimeoutMillis);
     }
     addresses
         .startAttempt(requestKey)
-        .compose(started -> openRequest(options, started))
-        .onSuccess(opened -> writeRequest(opened, body, baseTimeoutMillis))
-        .onFailure(promise::tryFail);
-    return promise.future().andThen(result -> cancelDeadline());
+        .compose(this::acquirePermit)
+        .onComplete(
+            address -> acquireConnection(address, signed, body, baseTimeoutMillis),
+            promise::tryFail);
+    return promise.future().andThen(result -> endExchange());
+  }
+
+  private void endExchange() {
+    cancelDeadline();
+    if (!lease.future().isComplete()) {
+      lease.fail("the request has ended without a connection");
+    }
   }
 
   /** Reports the outcome to the address that the request went to, if it had one. */
@@ -139,9 +129,10 @@ final class HttpExchange {
   }
 
   /** Repeats the GET, and then releases the hedge permit. A failure of the hedge is ignored. */
-  private void sendHedge(SdkHttpRequest signed, Object requestKey, long baseTimeoutMillis) {
+  private void sendHedge(OutgoingRequest signed, Object requestKey, long baseTimeoutMillis) {
     hedgeSender = null;
-    HttpExchange hedge = new HttpExchange(context, client, dialect, addresses, limiter, isUrgent);
+    HttpExchange hedge =
+        new HttpExchange(context, connections, dialect, addresses, limiter, isUrgent);
     hedge.isHedge = true;
     hedge
         .sendRequest(signed, requestKey, ByteString.EMPTY, baseTimeoutMillis)
@@ -167,100 +158,119 @@ final class HttpExchange {
             });
   }
 
-  private Future<HttpClientRequest> openRequest(
-      RequestOptions options, HostAddresses.Attempt started) {
+  private Future<InetAddress> acquirePermit(HostAddresses.Attempt started) {
     if (promise.future().isComplete()) {
       started.cancel();
       return Future.failedFuture("the deadline passed during the DNS lookup");
     }
     attempt = started;
-    return limiter
-        .acquirePermit(started.getAddress(), isUrgent, promise.future())
-        .compose(unused -> client.request(started.setServer(options)));
+    InetAddress address = started.getAddress();
+    return limiter.acquirePermit(address, isUrgent, promise.future()).map(address);
   }
 
-  private void writeRequest(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {
-    request = opened;
-    opened.exceptionHandler(promise::tryFail);
-    if (promise.future().isComplete()) {
-      opened.reset();
+  private void acquireConnection(
+      InetAddress address, OutgoingRequest signed, ByteString body, long baseTimeoutMillis) {
+    String head;
+    try {
+      head = signed.encodeHead();
+    } catch (IllegalArgumentException e) {
+      promise.tryFail(e);
       return;
     }
-    opened
-        .response()
-        .onSuccess(response -> readResponse(response, baseTimeoutMillis))
-        .onFailure(promise::tryFail);
-    if (opened.getMethod().equals(HttpMethod.GET)) {
-      opened.end();
-    } else if (opened.headers().contains(HttpHeaders.EXPECT)) {
+    boolean expectsContinue = signed.getHeaders().containsKey("Expect");
+    lease
+        .future()
+        .onComplete(
+            acquired -> writeRequest(acquired, head, body, expectsContinue, baseTimeoutMillis),
+            promise::tryFail);
+    connections.acquireConnection(address, isUrgent, lease);
+  }
+
+  private void writeRequest(
+      StoreConnection acquired,
+      String head,
+      ByteString body,
+      boolean expectsContinue,
+      long baseTimeoutMillis) {
+    connection = acquired;
+    if (expectsContinue) {
       // This exchange ends with the first response, and closes its connection.
-      ((HttpClientConnection) opened.connection())
-          .channelHandlerContext()
-          .pipeline()
-          .remove(InterimResponseFilter.class);
-      opened.continueHandler(
-          unused ->
-              promise.tryComplete(new HttpReply(100, HttpHeaders.headers(), ByteString.EMPTY)));
-      promise.future().onComplete(unused -> abortConnection());
-      opened.writeHead();
-    } else {
-      writeBody(opened, body, baseTimeoutMillis);
+      acquired.getChannel().pipeline().remove(InterimResponseFilter.class);
+      acquired.preventReuse();
     }
-  }
-
-  private void writeBody(HttpClientRequest opened, ByteString body, long baseTimeoutMillis) {
-    opened.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.size()));
+    acquired.writeHead(head, new ResponseReader(baseTimeoutMillis));
     int offset = 0;
-    for (; body.size() - offset > 2 * PROGRESS_BYTES; offset += PROGRESS_BYTES) {
-      opened
-          .write(wrapBytes(body.substring(offset, offset + PROGRESS_BYTES)))
-          .onSuccess(unused -> setDeadline(baseTimeoutMillis, body.size()));
+    for (; body.size() - offset > MAX_UNSENT_BYTES; offset += PROGRESS_BYTES) {
+      var unused =
+          acquired
+              .writeContent(getBuffers(body.substring(offset, offset + PROGRESS_BYTES)))
+              .addListener(written -> setDeadline(baseTimeoutMillis, body.size()));
     }
-    opened.end(wrapBytes(body.substring(offset))).onSuccess(unused -> hasSentBody = true);
+    acquired.endRequest(getBuffers(body.substring(offset)));
   }
 
-  private static Buffer wrapBytes(ByteString bytes) {
+  private static ByteBuffer[] getBuffers(ByteString bytes) {
     // A run has several buffers, which asReadOnlyByteBuffer would copy into one.
-    ByteBuffer[] buffers = bytes.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
-    return BufferInternal.buffer(Unpooled.wrappedBuffer(buffers));
+    return bytes.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
   }
 
-  private void readResponse(HttpClientResponse response, long baseTimeoutMillis) {
-    String lengthHeader = response.getHeader(HttpHeaders.CONTENT_LENGTH);
-    long length = lengthHeader == null ? 0 : Long.parseLong(lengthHeader);
-    if (length >= MIN_BYTES_PER_MILLISECOND) {
-      setDeadline(baseTimeoutMillis, length);
+  private final class ResponseReader implements StoreConnection.Receiver {
+    private final long baseTimeoutMillis;
+    private @Nullable HttpResponse head;
+    private ByteBuf body = Unpooled.EMPTY_BUFFER;
+    private long length;
+    private long hedgeNanos;
+
+    ResponseReader(long baseTimeoutMillis) {
+      this.baseTimeoutMillis = baseTimeoutMillis;
     }
-    if (dialect.closesConnection(response.statusCode(), response.headers())) {
-      // A graceful shutdown removes the connection from the pool before it fails another request.
-      response.request().connection().shutdown();
+
+    @Override
+    public void onResponse(HttpResponse response) {
+      head = response;
+      length = HttpUtil.getContentLength(response, 0L);
+      if (length >= MIN_BYTES_PER_MILLISECOND) {
+        setDeadline(baseTimeoutMillis, length);
+      }
+      if (dialect.closesConnection(response.status().code(), response.headers())) {
+        requireNonNull(connection).preventReuse();
+      }
+      body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
+      hedgeNanos =
+          System.nanoTime() + MILLISECONDS.toNanos(computeTimeoutMillis(baseTimeoutMillis, length));
     }
-    ByteBuf body = Unpooled.buffer((int) Math.min(length, MAX_INITIAL_BUFFER_BYTES));
-    long hedgeNanos =
-        System.nanoTime() + MILLISECONDS.toNanos(computeTimeoutMillis(baseTimeoutMillis, length));
-    response
-        .exceptionHandler(promise::tryFail)
-        .handler(
-            chunk -> {
-              body.writeBytes(((BufferInternal) chunk).getByteBuf());
-              if (!isHedge && body.writerIndex() - receivedProgressBytes >= PROGRESS_BYTES) {
-                receivedProgressBytes = body.writerIndex();
-                setDeadline(baseTimeoutMillis, length);
-              }
-              if (hedgeSender != null
-                  && body.writerIndex() != length
-                  && System.nanoTime() - hedgeNanos >= 0
-                  && getHedgePermit().tryAcquire()) {
-                hedgeSender.run();
-              }
-            })
-        .endHandler(
-            unused ->
-                promise.tryComplete(
-                    new HttpReply(
-                        response.statusCode(),
-                        response.headers(),
-                        UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex()))));
+
+    @Override
+    public void onContent(ByteBuf content) {
+      body.writeBytes(content);
+      if (!isHedge && body.writerIndex() - receivedProgressBytes >= PROGRESS_BYTES) {
+        receivedProgressBytes = body.writerIndex();
+        setDeadline(baseTimeoutMillis, length);
+      }
+      if (hedgeSender != null
+          && body.writerIndex() != length
+          && System.nanoTime() - hedgeNanos >= 0
+          && getHedgePermit().tryAcquire()) {
+        hedgeSender.run();
+      }
+    }
+
+    @Override
+    public void onEnd() {
+      connection = null;
+      HttpResponse response = requireNonNull(head);
+      promise.tryComplete(
+          new HttpReply(
+              response.status().code(),
+              response.headers(),
+              UnsafeByteOperations.unsafeWrap(body.array(), 0, body.writerIndex())));
+    }
+
+    @Override
+    public void onFailure(Throwable error) {
+      connection = null;
+      promise.tryFail(error);
+    }
   }
 
   private void setDeadline(long baseTimeoutMillis, long bodyBytes) {
@@ -289,13 +299,23 @@ final class HttpExchange {
   private void expireRequest(long timeoutMillis) {
     promise.tryFail(new TimeoutException("no response within " + timeoutMillis + " ms"));
     Semaphore permits = getPermits("expired writes", MAX_EXPIRED_WRITE_COUNT);
-    if (request != null && hasSentBody && permits.tryAcquire()) {
-      // At a close, MinIO unlocks the object but may still commit the write, over later ones. A
-      // graceful shutdown takes no further request, and closes after the response.
-      request
-          .connection()
-          .shutdown(EXPIRED_WRITE_TIMEOUT_MILLIS, MILLISECONDS)
-          .onComplete(unused -> permits.release());
+    if (connection != null && isWrite && connection.hasSentRequest() && permits.tryAcquire()) {
+      // At a close, MinIO unlocks the object but may still commit the write, over later ones. The
+      // connection therefore takes no further request, and closes after the response.
+      connection.preventReuse();
+      var abortTimer =
+          context
+              .nettyEventLoop()
+              .schedule(connection::abort, EXPIRED_WRITE_TIMEOUT_MILLIS, MILLISECONDS);
+      var unused =
+          connection
+              .getChannel()
+              .closeFuture()
+              .addListener(
+                  closed -> {
+                    abortTimer.cancel(false);
+                    permits.release();
+                  });
     } else {
       // Every retry would otherwise add a connection that holds its unsent body.
       abortConnection();
@@ -303,8 +323,8 @@ final class HttpExchange {
   }
 
   private void abortConnection() {
-    if (request != null) {
-      Channels.abortChannel(((HttpClientConnection) request.connection()).channelHandlerContext());
+    if (connection != null) {
+      connection.abort();
     }
   }
 }

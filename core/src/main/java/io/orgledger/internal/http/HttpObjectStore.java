@@ -3,6 +3,7 @@ package io.orgledger.internal.http;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.http.StoreDialect.Call;
 import io.orgledger.internal.http.StoreDialect.FailureException;
@@ -16,13 +17,7 @@ import io.orgledger.internal.store.StoreRequest;
 import io.orgledger.internal.store.StoreRequest.Method;
 import io.vertx.core.Future;
 import io.vertx.core.Timer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.PoolOptions;
 import io.vertx.core.internal.ContextInternal;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -35,7 +30,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -44,20 +38,19 @@ import software.amazon.awssdk.utils.Md5Utils;
  * take long.
  */
 public final class HttpObjectStore implements ObjectStore {
-  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final long OBJECT_TIMEOUT_MILLIS = 3_000;
   private static final long BATCH_TIMEOUT_MILLIS = 10_000;
 
   /** About 150 names. A full page takes milliseconds to parse, which commits would wait for. */
   private static final int MAX_INLINE_LIST_BYTES = 32 << 10;
 
-  /** Shorter than S3's idle timeout of 5 s, so that a request does not race the close. */
-  private static final int KEEP_ALIVE_SECONDS = 4;
+  /** Without the optimizing compiler, SHA-256 takes 4 ms for this many bytes. */
+  private static final int MAX_INLINE_HASH_BYTES = 256 << 10;
 
   private final EventLoop loop;
   private final ContextInternal context;
   private final StoreDialect dialect;
-  private final HttpClient client;
+  private final ConnectionPool connections;
   private final HostAddresses addresses;
   private final RequestLimiter limiter;
   private final ServerClock clock = new ServerClock();
@@ -86,33 +79,14 @@ public final class HttpObjectStore implements ObjectStore {
     this.loop = loop;
     this.dialect = dialect;
     context = loop.getStoreContext();
-    HttpClientOptions options =
-        new HttpClientOptions()
-            .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
-            .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
-            .setMaxChunkSize(1 << 16);
-    // The JDK's TLS needs 3 times the CPU for new connections, and without C2 15 times for data.
-    if (dialect.usesTls() && OpenSSLEngineOptions.isAvailable()) {
-      options.setSslEngineOptions(new OpenSSLEngineOptions());
-    }
-    if (trustedCertificates != null) {
-      options.setTrustOptions(new PemTrustOptions().addCertPath(trustedCertificates.toString()));
-    }
-    client =
-        context
-            .owner()
-            .httpClientBuilder()
-            .with(options)
-            // The connection of an expired write counts until it is closed.
-            .with(
-                new PoolOptions()
-                    .setHttp1MaxSize(
-                        RequestLimiter.MAX_REQUEST_COUNT + HttpExchange.MAX_EXPIRED_WRITE_COUNT))
-            .withConnectHandler(HttpExchange::configureConnection)
-            .build();
+    connections =
+        new ConnectionPool(
+            context.nettyEventLoop(),
+            new StoreConnector(context, dialect.getEndpoint(), trustedCertificates));
     addresses =
         new HostAddresses(
-            () -> HostAddresses.resolveHost(context.owner(), dialect.getHost()), loop::getNanos);
+            () -> HostAddresses.resolveHost(context.owner(), dialect.getEndpoint().host()),
+            loop::getNanos);
     limiter = new RequestLimiter(task -> context.runOnContext(unused -> task.run()));
     for (Method method : Method.values()) {
       requestCounters.put(
@@ -172,9 +146,7 @@ public final class HttpObjectStore implements ObjectStore {
         request,
         () ->
             new Call<>(
-                dialect.buildGet(nextByte).request().toBuilder()
-                    .putHeader("If-Match", found.etag())
-                    .build(),
+                dialect.buildGet(nextByte).request().setHeader("If-Match", found.etag()),
                 ByteString.EMPTY,
                 reply -> reply.status() == 416 ? found : truncated),
         failure -> failure,
@@ -240,7 +212,7 @@ public final class HttpObjectStore implements ObjectStore {
         unused -> {
           Call<PutResult> call = dialect.buildPut(name, ByteString.EMPTY, PutCondition.NONE);
           dialect
-              .signRequest(call.request(), call.body(), /* isUrgent= */ false)
+              .signRequest(call.request(), /* bodyBytes= */ 0)
               .map(signed -> announceBody(signed, sizeBytes))
               .compose(
                   signed -> exchange.sendRequest(signed, name, call.body(), OBJECT_TIMEOUT_MILLIS))
@@ -257,15 +229,14 @@ public final class HttpObjectStore implements ObjectStore {
     return refusal;
   }
 
-  private static SdkHttpRequest announceBody(SdkHttpRequest request, long sizeBytes) {
-    return request.toBuilder()
-        .putHeader("Content-Length", Long.toString(sizeBytes))
-        .putHeader("Expect", "100-continue")
-        .build();
+  private static OutgoingRequest announceBody(OutgoingRequest request, long sizeBytes) {
+    return request
+        .setHeader("Content-Length", Long.toString(sizeBytes))
+        .setHeader("Expect", "100-continue");
   }
 
   private HttpExchange createExchange(boolean isUrgent) {
-    return new HttpExchange(context, client, dialect, addresses, limiter, isUrgent);
+    return new HttpExchange(context, connections, dialect, addresses, limiter, isUrgent);
   }
 
   /**
@@ -296,7 +267,7 @@ public final class HttpObjectStore implements ObjectStore {
 
   private final class DialectTransport implements StoreDialect.Transport {
     @Override
-    public Future<HttpReply> sendGet(SdkHttpRequest signed) {
+    public Future<HttpReply> sendGet(OutgoingRequest signed) {
       HttpExchange exchange = createExchange(/* isUrgent= */ true);
       return exchange
           .sendRequest(signed, this, ByteString.EMPTY, OBJECT_TIMEOUT_MILLIS)
@@ -336,13 +307,13 @@ public final class HttpObjectStore implements ObjectStore {
             case GET, PUT -> OBJECT_TIMEOUT_MILLIS;
             case LIST, DELETE -> BATCH_TIMEOUT_MILLIS;
           };
-      return dialect
-          .signRequest(call.request(), call.body(), request.kind() == ObjectKind.ROOT)
+      return hashPayload(call)
+          .compose(unused -> dialect.signRequest(call.request(), sentBytes))
           .compose(signed -> exchange.sendRequest(signed, hedgeKey, call.body(), timeoutMillis))
           .compose(
               reply -> {
                 clock.recordDate(
-                    reply.headers().get(HttpHeaders.DATE), startNanos, loop.getNanos());
+                    reply.headers().get(HttpHeaderNames.DATE), startNanos, loop.getNanos());
                 receivedBytes = reply.body().size();
                 isFramed = reply.isFramed();
                 dialect.checkReply(reply);
@@ -351,6 +322,24 @@ public final class HttpObjectStore implements ObjectStore {
                         () -> call.parser().apply(reply), /* ordered= */ false)
                     : Future.succeededFuture(call.parser().apply(reply));
               });
+    }
+
+    /**
+     * Hashes a large body on a worker thread, so that it delays no commit. Except for roots, one
+     * body is hashed at a time, or the workers would take most of a single core.
+     */
+    private Future<Call<T>> hashPayload(Call<T> call) {
+      if (call.body().isEmpty() || dialect.getEndpoint().usesTls()) {
+        return Future.succeededFuture(call);
+      }
+      Supplier<Call<T>> task =
+          () -> {
+            dialect.addPayloadHash(call.request(), call.body());
+            return call;
+          };
+      return sentBytes <= MAX_INLINE_HASH_BYTES
+          ? Future.succeededFuture(task.get())
+          : context.executeBlocking(task::get, /* ordered= */ request.kind() != ObjectKind.ROOT);
     }
 
     void reportResult(T result) {

@@ -20,7 +20,7 @@ public final class InterimResponseFilter extends ChannelInboundHandlerAdapter {
   private boolean isInterim;
   private boolean isClosed;
 
-  private InterimResponseFilter() {}
+  InterimResponseFilter() {}
 
   /** The connect handler of a Vert.x client. */
   public static void addToConnection(HttpConnection connection) {

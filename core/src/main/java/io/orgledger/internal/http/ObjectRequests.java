@@ -8,8 +8,6 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import java.util.function.Function;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
 
 /** HTTP's own ranges and conditions, which all dialects share. */
 public final class ObjectRequests {
@@ -18,28 +16,27 @@ public final class ObjectRequests {
   /** {@code errorParser} gets each reply that is no success. */
   public static Call<GetResult> buildGet(
       GetRequest request,
-      SdkHttpRequest.Builder objectRequest,
+      OutgoingRequest objectRequest,
       Function<HttpReply, GetResult> errorParser) {
     if (request.length() > 0) {
       long lastOffset = request.offset() + request.length() - 1;
-      objectRequest.putHeader("Range", "bytes=" + request.offset() + "-" + lastOffset);
+      objectRequest.setHeader("Range", "bytes=" + request.offset() + "-" + lastOffset);
     }
     if (request.ifNoneMatch() != null) {
-      objectRequest.putHeader("If-None-Match", request.ifNoneMatch());
+      objectRequest.setHeader("If-None-Match", request.ifNoneMatch());
     }
     return new Call<>(
-        objectRequest.build(), ByteString.EMPTY, reply -> parseReply(request, reply, errorParser));
+        objectRequest, ByteString.EMPTY, reply -> parseReply(request, reply, errorParser));
   }
 
-  /** Makes {@code builder} a put with {@code condition}, and returns it. */
-  public static SdkHttpRequest.Builder setPut(
-      SdkHttpRequest.Builder builder, PutCondition condition) {
+  /** Adds {@code condition} to {@code put}, and returns it. */
+  public static OutgoingRequest setCondition(OutgoingRequest put, PutCondition condition) {
     if (condition.ifMatch() != null) {
-      builder.putHeader("If-Match", condition.ifMatch());
+      put.setHeader("If-Match", condition.ifMatch());
     } else if (condition.ifAbsent()) {
-      builder.putHeader("If-None-Match", "*");
+      put.setHeader("If-None-Match", "*");
     }
-    return builder.method(SdkHttpMethod.PUT);
+    return put;
   }
 
   private static GetResult parseReply(

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
- * Bounds a shard's unexpired requests to each address. The connection pool cannot, since it also
- * counts the connections of expired writes. Store thread only.
+ * Bounds a shard's unexpired requests to each address. That also bounds its connections, apart from
+ * those of expired writes. Store thread only.
  */
 public final class RequestLimiter {
   private static final int MAX_ORDINARY_REQUEST_COUNT = 512;

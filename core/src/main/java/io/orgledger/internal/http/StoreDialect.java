@@ -1,6 +1,7 @@
 package io.orgledger.internal.http;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -10,12 +11,10 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.StoreCapabilities;
 import io.vertx.core.Future;
-import io.vertx.core.MultiMap;
 import io.vertx.core.Timer;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
  * The HTTP API of one shard: its requests, their signatures, and the meaning of its responses.
@@ -27,11 +26,11 @@ public interface StoreDialect {
    * An unsigned request. {@code parser} returns a {@code Failed} for every reply that is not
    * exactly a documented outcome.
    */
-  record Call<T>(SdkHttpRequest request, ByteString body, Function<HttpReply, T> parser) {}
+  record Call<T>(OutgoingRequest request, ByteString body, Function<HttpReply, T> parser) {}
 
   /** The store's connections and thread, for a dialect that requests its own credentials. */
   interface Transport {
-    Future<HttpReply> sendGet(SdkHttpRequest signed);
+    Future<HttpReply> sendGet(OutgoingRequest signed);
 
     Timer startTimer(long delayNanos, Runnable task);
   }
@@ -60,10 +59,7 @@ public interface StoreDialect {
 
   StoreCapabilities getCapabilities();
 
-  /** Returns the host of all requests. */
-  String getHost();
-
-  boolean usesTls();
+  StoreEndpoint getEndpoint();
 
   Call<GetResult> buildGet(GetRequest request);
 
@@ -74,9 +70,12 @@ public interface StoreDialect {
   /** {@code names} has from 1 to {@link StoreCapabilities#maxDeleteCount} elements. */
   Call<DeleteResult> buildDelete(List<String> names);
 
-  /** Must not block. Unless {@code isUrgent}, the request may wait behind others. */
-  Future<SdkHttpRequest> signRequest(SdkHttpRequest request, ByteString body, boolean isUrgent);
+  /** Protects a body that is sent without TLS, before {@link #signRequest}. Any thread. */
+  default void addPayloadHash(OutgoingRequest request, ByteString body) {}
+
+  /** Must not block, and must complete on the store thread. */
+  Future<OutgoingRequest> signRequest(OutgoingRequest request, int bodyBytes);
 
   /** Returns whether the server closes the connection after this response without announcing it. */
-  boolean closesConnection(int status, MultiMap headers);
+  boolean closesConnection(int status, HttpHeaders headers);
 }

@@ -1,8 +1,12 @@
 package io.orgledger.internal.s3;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.orgledger.internal.http.HttpReply;
+import io.orgledger.internal.http.OutgoingRequest;
 import io.orgledger.internal.http.StoreDialect;
+import io.orgledger.internal.http.StoreEndpoint;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -13,27 +17,34 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.StoreCapabilities;
 import io.vertx.core.Future;
-import io.vertx.core.MultiMap;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
  * The ways in which a directory bucket of S3 Express One Zone differs from a general purpose one.
  * Two differences reach the caller: listings are unsorted, and equal bodies get different ETags.
  */
 final class DirectoryBucketDialect implements StoreDialect {
+  private static final String SERVICE = "s3express";
+
   private final S3Dialect common;
-  private final S3Signer signer;
+  private final SigV4Signer signer;
   private final SessionCache sessions;
 
-  DirectoryBucketDialect(S3Dialect common, S3Signer signer) {
+  DirectoryBucketDialect(S3Dialect common, S3Credentials credentials) {
     this.common = common;
-    this.signer = signer;
-    sessions = new SessionCache(common.getBucketRequest(), signer);
+    signer = new SigV4Signer(credentials.getRegion(), SERVICE, System::currentTimeMillis);
+    // Without a mode, the session has the most privileges that the credentials allow.
+    sessions =
+        new SessionCache(
+            getEndpoint(),
+            () ->
+                signer.signRequest(
+                    getEndpoint().createRequest(HttpMethod.GET).setParameter("session", ""),
+                    credentials.getCredentials()));
   }
 
   @Override
@@ -47,13 +58,8 @@ final class DirectoryBucketDialect implements StoreDialect {
   }
 
   @Override
-  public String getHost() {
-    return common.getHost();
-  }
-
-  @Override
-  public boolean usesTls() {
-    return common.usesTls();
+  public StoreEndpoint getEndpoint() {
+    return common.getEndpoint();
   }
 
   @Override
@@ -81,11 +87,20 @@ final class DirectoryBucketDialect implements StoreDialect {
   }
 
   @Override
-  public Future<SdkHttpRequest> signRequest(
-      SdkHttpRequest request, ByteString body, boolean isUrgent) {
+  public void addPayloadHash(OutgoingRequest request, ByteString body) {
+    common.addPayloadHash(request, body);
+  }
+
+  /** The token has a header of its own, in place of that of other temporary credentials. */
+  @Override
+  public Future<OutgoingRequest> signRequest(OutgoingRequest request, int bodyBytes) {
     return sessions
         .getSession()
-        .compose(session -> signer.signSessionRequest(session, request, body, isUrgent));
+        .map(
+            session ->
+                signer.signRequest(
+                    request.setHeader("x-amz-s3session-token", session.token()),
+                    session.credentials()));
   }
 
   /** AWS documents no error code for a session that has ended, so any 403 renews it. */
@@ -100,7 +115,7 @@ final class DirectoryBucketDialect implements StoreDialect {
   }
 
   @Override
-  public boolean closesConnection(int status, MultiMap headers) {
+  public boolean closesConnection(int status, HttpHeaders headers) {
     return common.closesConnection(status, headers);
   }
 
@@ -122,11 +137,8 @@ final class DirectoryBucketDialect implements StoreDialect {
     CRC32 crc = new CRC32();
     call.body().asReadOnlyByteBufferList().forEach(crc::update);
     byte[] checksum = ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
-    SdkHttpRequest request =
-        call.request().toBuilder()
-            .removeHeader("Content-MD5")
-            .putHeader("x-amz-checksum-crc32", Base64.getEncoder().encodeToString(checksum))
-            .build();
-    return new Call<>(request, call.body(), call.parser());
+    call.request().getHeaders().remove("Content-MD5");
+    call.request().setHeader("x-amz-checksum-crc32", Base64.getEncoder().encodeToString(checksum));
+    return call;
   }
 }

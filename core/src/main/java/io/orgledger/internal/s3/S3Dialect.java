@@ -1,12 +1,17 @@
 package io.orgledger.internal.s3;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.HttpOrigin;
 import io.orgledger.internal.http.ObjectRequests;
+import io.orgledger.internal.http.OutgoingRequest;
 import io.orgledger.internal.http.StoreDialect;
+import io.orgledger.internal.http.StoreEndpoint;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
@@ -17,13 +22,9 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.StoreCapabilities;
 import io.vertx.core.Future;
-import io.vertx.core.MultiMap;
-import io.vertx.core.http.HttpHeaders;
 import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.regions.PartitionMetadata;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -40,25 +41,27 @@ final class S3Dialect implements StoreDialect {
               + " StoreLocation.Builder.setDirectMinioAllowed");
 
   private final Shard shard;
-  private final S3Signer signer;
-  private final SdkHttpRequest bucketRequest;
+  private final S3Credentials credentials;
+  private final SigV4Signer signer;
+  private final StoreEndpoint endpoint;
   private final String objectPathPrefix;
   private final boolean refusesMinio;
 
   /** {@code zoneId} is null unless this is the common part of a directory bucket's dialect. */
-  S3Dialect(StoreLocation location, Shard shard, S3Signer signer, @Nullable String zoneId) {
+  S3Dialect(
+      StoreLocation location, Shard shard, S3Credentials credentials, @Nullable String zoneId) {
     this.shard = shard;
-    this.signer = signer;
-    bucketRequest = createBucketRequest(shard, signer.getRegion(), zoneId, location.isPathStyle());
-    String bucketPath = bucketRequest.encodedPath();
+    this.credentials = credentials;
+    signer = new SigV4Signer(credentials.getRegion(), "s3", System::currentTimeMillis);
+    endpoint = createEndpoint(shard, credentials.getRegion(), zoneId, location.isPathStyle());
+    String bucketPath = endpoint.path();
     objectPathPrefix =
         (bucketPath.endsWith("/") ? bucketPath : bucketPath + "/")
             + SdkHttpUtils.urlEncodeIgnoreSlashes(shard.prefix());
     refusesMinio = !location.isLoopback() && !location.isDirectMinioAllowed();
   }
 
-  /** Returns a request for the bucket itself, from which all other requests are derived. */
-  static SdkHttpRequest createBucketRequest(
+  static StoreEndpoint createEndpoint(
       Shard shard, String region, @Nullable String zoneId, boolean pathStyle) {
     URI endpoint = shard.endpoint();
     if (endpoint == null) {
@@ -73,17 +76,9 @@ final class S3Dialect implements StoreDialect {
     // A wildcard certificate does not match a bucket name that contains a dot.
     boolean bucketInPath =
         (pathStyle && allowsPathStyle) || isIpAddress || shard.bucket().contains(".");
-    return SdkHttpRequest.builder()
-        .method(SdkHttpMethod.GET)
-        .protocol(endpoint.getScheme())
-        .host(bucketInPath ? server.host() : shard.bucket() + "." + server.host())
-        .port(server.port())
-        .encodedPath(bucketInPath ? "/" + shard.bucket() : "/")
-        .build();
-  }
-
-  SdkHttpRequest getBucketRequest() {
-    return bucketRequest;
+    return bucketInPath
+        ? StoreEndpoint.of(endpoint, "", "/" + shard.bucket())
+        : StoreEndpoint.of(endpoint, shard.bucket() + ".", "/");
   }
 
   @Override
@@ -92,27 +87,21 @@ final class S3Dialect implements StoreDialect {
   }
 
   @Override
-  public String getHost() {
-    return bucketRequest.host();
-  }
-
-  @Override
-  public boolean usesTls() {
-    return bucketRequest.protocol().equals("https");
+  public StoreEndpoint getEndpoint() {
+    return endpoint;
   }
 
   @Override
   public Call<GetResult> buildGet(GetRequest request) {
     return ObjectRequests.buildGet(
-        request, newObjectRequest(request.name()), S3Replies::parseGetError);
+        request, newObjectRequest(HttpMethod.GET, request.name()), S3Replies::parseGetError);
   }
 
   /** The start-up probe is a writer's first put, so a refused server gets no other. */
   @Override
   public Call<PutResult> buildPut(String name, ByteString body, PutCondition condition) {
-    SdkHttpRequest.Builder builder = ObjectRequests.setPut(newObjectRequest(name), condition);
     return new Call<>(
-        builder.build(),
+        ObjectRequests.setCondition(newObjectRequest(HttpMethod.PUT, name), condition),
         body,
         reply ->
             refusesMinio && isMinio(reply.headers())
@@ -122,17 +111,16 @@ final class S3Dialect implements StoreDialect {
 
   @Override
   public Call<ListResult> buildList(String prefix, @Nullable String continuationToken) {
-    SdkHttpRequest.Builder builder =
-        bucketRequest.toBuilder()
-            .putRawQueryParameter("list-type", "2")
-            .putRawQueryParameter("prefix", shard.prefix() + prefix);
+    OutgoingRequest request =
+        endpoint
+            .createRequest(HttpMethod.GET)
+            .setParameter("list-type", "2")
+            .setParameter("prefix", shard.prefix() + prefix);
     if (continuationToken != null) {
-      builder.putRawQueryParameter("continuation-token", continuationToken);
+      request.setParameter("continuation-token", continuationToken);
     }
     return new Call<>(
-        builder.build(),
-        ByteString.EMPTY,
-        reply -> S3Replies.parseListReply(shard.prefix(), reply));
+        request, ByteString.EMPTY, reply -> S3Replies.parseListReply(shard.prefix(), reply));
   }
 
   @Override
@@ -140,24 +128,27 @@ final class S3Dialect implements StoreDialect {
     ByteString body =
         encodeDeleteRequest(names.stream().map(name -> shard.prefix() + name).toList());
     return new Call<>(
-        bucketRequest.toBuilder()
-            .method(SdkHttpMethod.POST)
-            .putRawQueryParameter("delete", "")
-            .putHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray()))
-            .build(),
+        endpoint
+            .createRequest(HttpMethod.POST)
+            .setParameter("delete", "")
+            .setHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray())),
         body,
         S3Replies::parseDeleteReply);
   }
 
   @Override
-  public Future<SdkHttpRequest> signRequest(
-      SdkHttpRequest request, ByteString body, boolean isUrgent) {
-    return signer.signRequestAsync(request, body, isUrgent);
+  public void addPayloadHash(OutgoingRequest request, ByteString body) {
+    SigV4Signer.addPayloadHash(request, body);
+  }
+
+  @Override
+  public Future<OutgoingRequest> signRequest(OutgoingRequest request, int bodyBytes) {
+    return Future.succeededFuture(signer.signRequest(request, credentials.getCredentials()));
   }
 
   /** Other servers keep the connection, which matters since each hedged put has a rejection. */
   @Override
-  public boolean closesConnection(int status, MultiMap headers) {
+  public boolean closesConnection(int status, HttpHeaders headers) {
     return status == 412 && isMinio(headers);
   }
 
@@ -178,13 +169,13 @@ final class S3Dialect implements StoreDialect {
     return ByteString.copyFromUtf8(xml.append("</Delete>").toString());
   }
 
-  private static boolean isMinio(MultiMap headers) {
-    String server = headers.get(HttpHeaders.SERVER);
+  private static boolean isMinio(HttpHeaders headers) {
+    String server = headers.get(HttpHeaderNames.SERVER);
     return server != null && server.startsWith("MinIO");
   }
 
-  private SdkHttpRequest.Builder newObjectRequest(String name) {
-    return bucketRequest.toBuilder()
-        .encodedPath(objectPathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(name));
+  private OutgoingRequest newObjectRequest(HttpMethod method, String name) {
+    return new OutgoingRequest(
+        endpoint, method, objectPathPrefix + SdkHttpUtils.urlEncodeIgnoreSlashes(name));
   }
 }

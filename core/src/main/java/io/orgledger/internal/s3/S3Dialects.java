@@ -13,11 +13,13 @@ public final class S3Dialects {
 
   private S3Dialects() {}
 
-  public static StoreDialect createDialect(StoreLocation location, Shard shard, S3Signer signer) {
+  public static StoreDialect createDialect(
+      StoreLocation location, Shard shard, S3Credentials credentials) {
     String zoneId = findZoneId(shard);
     return zoneId == null
-        ? new S3Dialect(location, shard, signer, /* zoneId= */ null)
-        : new DirectoryBucketDialect(new S3Dialect(location, shard, signer, zoneId), signer);
+        ? new S3Dialect(location, shard, credentials, /* zoneId= */ null)
+        : new DirectoryBucketDialect(
+            new S3Dialect(location, shard, credentials, zoneId), credentials);
   }
 
   /** Returns the zone of a directory bucket, such as {@code use1-az4}, and null for any other. */

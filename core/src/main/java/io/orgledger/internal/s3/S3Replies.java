@@ -3,6 +3,7 @@ package io.orgledger.internal.s3;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.http.StoreDialect.FailureException;
 import io.orgledger.internal.http.XmlDocument;
@@ -18,7 +19,6 @@ import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
-import io.vertx.core.http.HttpHeaders;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -88,7 +88,8 @@ final class S3Replies {
     XmlDocument document = XmlDocument.parseDocument(reply.body());
     String token = document.getText("SessionToken");
     Date responseDate =
-        DateFormatter.parseHttpDate(requireNonNullElse(reply.headers().get(HttpHeaders.DATE), ""));
+        DateFormatter.parseHttpDate(
+            requireNonNullElse(reply.headers().get(HttpHeaderNames.DATE), ""));
     if (reply.status() != 200 || token.isEmpty() || responseDate == null) {
       Failed failure = describeReply(reply);
       throw new FailureException(failure.kind(), "CreateSession got " + failure.reason());

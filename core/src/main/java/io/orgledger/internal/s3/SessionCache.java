@@ -3,14 +3,16 @@ package io.orgledger.internal.s3;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.http.OutgoingRequest;
 import io.orgledger.internal.http.StoreDialect.Transport;
+import io.orgledger.internal.http.StoreEndpoint;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.loop.WarningLog;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Timer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.SdkHttpRequest;
 
 /**
  * The session of one directory bucket. A timer renews it at half of its lifetime, also while the
@@ -28,8 +30,8 @@ final class SessionCache {
   private static final double USABLE_LIFETIME_FRACTION = 0.9;
 
   private final WarningLog warningLog = new WarningLog(SessionCache.class);
-  private final SdkHttpRequest createRequest;
-  private final S3Signer signer;
+  private final StoreEndpoint endpoint;
+  private final Supplier<OutgoingRequest> requestFactory;
   private @Nullable Transport transport;
   private @Nullable Timer timer;
 
@@ -43,10 +45,10 @@ final class SessionCache {
 
   private long expirationNanos = System.nanoTime();
 
-  SessionCache(SdkHttpRequest bucketRequest, S3Signer signer) {
-    this.signer = signer;
-    // Without a mode, the session has the most privileges that the credentials allow.
-    createRequest = bucketRequest.toBuilder().putRawQueryParameter("session", "").build();
+  /** {@code requestFactory} returns a signed CreateSession request. */
+  SessionCache(StoreEndpoint endpoint, Supplier<OutgoingRequest> requestFactory) {
+    this.endpoint = endpoint;
+    this.requestFactory = requestFactory;
   }
 
   void start(Transport transport) {
@@ -79,7 +81,7 @@ final class SessionCache {
     renewal = promise.future();
     renewalStartNanos = System.nanoTime();
     requireNonNull(transport)
-        .sendGet(signer.signCreateSession(createRequest))
+        .sendGet(requestFactory.get())
         .map(S3Replies::parseSessionReply)
         .onSuccess(this::acceptSession)
         .onFailure(this::scheduleRetry)
@@ -95,7 +97,7 @@ final class SessionCache {
 
   private void scheduleRetry(Throwable error) {
     warningLog.logWarning(
-        "cannot create a session at {}: {}", createRequest.getUri(), Futures.describeError(error));
+        "cannot create a session at {}: {}", endpoint.getUri(), Futures.describeError(error));
     scheduleRenewal(RETRY_INTERVAL_NANOS);
   }
 

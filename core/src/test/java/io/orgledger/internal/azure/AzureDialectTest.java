@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.store.ObjectStore.Absent;
@@ -13,7 +14,6 @@ import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
-import io.vertx.core.MultiMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,7 +110,7 @@ class AzureDialectTest {
   private static HttpReply createReply(int status, String header, String value, String body) {
     return new HttpReply(
         status,
-        MultiMap.caseInsensitiveMultiMap().add("ETag", "\"0x1\"").add(header, value),
+        new DefaultHttpHeaders().add("ETag", "\"0x1\"").add(header, value),
         ByteString.copyFromUtf8(body));
   }
 }

@@ -3,6 +3,7 @@ package io.orgledger.internal.azure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.http.HttpReply;
@@ -11,7 +12,6 @@ import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
-import io.vertx.core.MultiMap;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -65,8 +65,7 @@ class SoftDeletionTest {
             .append("\r\n\r\n");
       }
       var reply =
-          new HttpReply(
-              202, MultiMap.caseInsensitiveMultiMap(), ByteString.copyFromUtf8(body + "--b--"));
+          new HttpReply(202, new DefaultHttpHeaders(), ByteString.copyFromUtf8(body + "--b--"));
       scheduler.execute(() -> callback.accept(AzureReplies.parseDeleteReply(names.size(), reply)));
     }
   }

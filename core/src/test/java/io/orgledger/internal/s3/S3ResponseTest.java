@@ -745,8 +745,7 @@ class S3ResponseTest {
     for (String endpoint : List.of("http://127.0.0.1:9000", "http://[::1]:9000")) {
       StoreLocation.Shard shard = newLocation(endpoint).build().getShards().get(0);
       assertThat(
-              S3Dialect.createBucketRequest(shard, "us-east-1", null, /* pathStyle= */ false)
-                  .getUri())
+              S3Dialect.createEndpoint(shard, "us-east-1", null, /* pathStyle= */ false).getUri())
           .hasToString(endpoint + "/ledger");
     }
   }
@@ -758,8 +757,7 @@ class S3ResponseTest {
             "https://a--b--usw2-lax1-az1--x-s3.s3express-usw2-lax1-az1.us-west-2.amazonaws.com/");
     var shard = StoreLocation.of("s3://a--use1-az4--x-s3").getShards().get(0);
     assertThat(
-            S3Dialect.createBucketRequest(shard, "us-east-1", "use1-az4", /* pathStyle= */ true)
-                .host())
+            S3Dialect.createEndpoint(shard, "us-east-1", "use1-az4", /* pathStyle= */ true).host())
         .startsWith("a--use1-az4--x-s3.");
   }
 
@@ -932,7 +930,7 @@ class S3ResponseTest {
 
   private static String getBucketUri(String url, String region) {
     StoreLocation.Shard shard = StoreLocation.of(url).getShards().get(0);
-    return S3Dialect.createBucketRequest(shard, region, S3Dialects.findZoneId(shard), false)
+    return S3Dialect.createEndpoint(shard, region, S3Dialects.findZoneId(shard), false)
         .getUri()
         .toString();
   }
@@ -970,10 +968,10 @@ class S3ResponseTest {
 
   private ObjectStore createStore(StoreLocation.Builder builder) {
     StoreLocation location = builder.build();
-    S3Signer signer = new S3Signer(loop.getStoreContext(), location);
+    S3Credentials credentials = new S3Credentials(loop.getStoreContext(), location);
     return new HttpObjectStore(
         loop,
-        S3Dialects.createDialect(location, location.getShards().get(0), signer),
+        S3Dialects.createDialect(location, location.getShards().get(0), credentials),
         location.getTrustedCertificates(),
         metrics);
   }

@@ -17,8 +17,8 @@ import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.http.HttpObjectStore;
 import io.orgledger.internal.loop.EventLoop;
+import io.orgledger.internal.s3.S3Credentials;
 import io.orgledger.internal.s3.S3Dialects;
-import io.orgledger.internal.s3.S3Signer;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
@@ -171,8 +171,8 @@ class DirectoryBucketTest {
 
   private ObjectStore openStore(String secretKey) {
     StoreLocation location = createLocation(secretKey);
-    var signer = new S3Signer(loop.getStoreContext(), location);
-    var dialect = S3Dialects.createDialect(location, location.getShards().get(0), signer);
+    var credentials = new S3Credentials(loop.getStoreContext(), location);
+    var dialect = S3Dialects.createDialect(location, location.getShards().get(0), credentials);
     return new HttpObjectStore(loop, dialect, null, new Metrics());
   }
 

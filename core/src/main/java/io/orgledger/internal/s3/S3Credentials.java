@@ -1,16 +1,13 @@
 package io.orgledger.internal.s3;
 
-import com.google.protobuf.ByteString;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.loop.WarningLog;
-import io.vertx.core.Future;
 import io.vertx.core.internal.ContextInternal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -21,9 +18,6 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.ContentStreamProvider;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -33,26 +27,22 @@ import software.amazon.awssdk.regions.providers.InstanceProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.utils.Lazy;
 
-/** Signs requests with SigV4. A worker thread renews the credentials, since providers block. */
-public final class S3Signer {
+/**
+ * The region and the current credentials of a location. A worker thread renews the credentials,
+ * since providers block. Thread-safe.
+ */
+public final class S3Credentials {
   /** The SDK's providers cache, and renew at least a minute before their credentials expire. */
   private static final long REFRESH_INTERVAL_MILLIS = 2_000;
 
-  /** Without the optimizing compiler, SHA-256 takes 4 ms for this many bytes. */
-  private static final int MAX_INLINE_PAYLOAD_BYTES = 256 << 10;
-
-  private static final String SERVICE = "s3";
-  private static final String EXPRESS_SERVICE = "s3express";
-
-  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-  private final WarningLog warningLog = new WarningLog(S3Signer.class);
+  private final WarningLog warningLog = new WarningLog(S3Credentials.class);
   private final ContextInternal context;
   private final AwsCredentialsProvider provider;
   private final String region;
   private volatile AwsCredentials credentials;
 
   /** Resolves the region and the first credentials on the calling thread. */
-  public S3Signer(ContextInternal context, StoreLocation location) {
+  public S3Credentials(ContextInternal context, StoreLocation location) {
     this.context = context;
     AwsCredentialsProvider configuredProvider = location.getCredentialsProvider();
     provider = configuredProvider != null ? configuredProvider : createDefaultProvider(location);
@@ -75,60 +65,8 @@ public final class S3Signer {
     return region;
   }
 
-  /** Over plain HTTP the signature covers the payload; over TLS the SDK's signer omits its hash. */
-  private SdkHttpRequest signRequest(
-      AwsCredentials identity,
-      String service,
-      SdkHttpRequest request,
-      @Nullable ContentStreamProvider payload) {
-    return signer
-        .sign(
-            builder ->
-                builder
-                    .identity(identity)
-                    .request(request)
-                    .payload(payload)
-                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
-                    .putProperty(AwsV4HttpSigner.REGION_NAME, region)
-                    .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
-                    .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                    .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
-        .request();
-  }
-
-  Future<SdkHttpRequest> signRequestAsync(
-      SdkHttpRequest request, ByteString body, boolean isUrgent) {
-    return signRequestAsync(credentials, SERVICE, request, body, isUrgent);
-  }
-
-  /**
-   * Signs a large body on a worker thread, so that its hash delays no commit. Unless {@code
-   * isUrgent}, one body is hashed at a time, or the workers would take most of a single core.
-   */
-  private Future<SdkHttpRequest> signRequestAsync(
-      AwsCredentials identity,
-      String service,
-      SdkHttpRequest request,
-      ByteString body,
-      boolean isUrgent) {
-    return body.size() <= MAX_INLINE_PAYLOAD_BYTES
-        ? Future.succeededFuture(
-            signRequest(identity, service, request, body.isEmpty() ? null : body::newInput))
-        : context.executeBlocking(
-            () -> signRequest(identity, service, request, body::newInput),
-            /* ordered= */ !isUrgent);
-  }
-
-  SdkHttpRequest signCreateSession(SdkHttpRequest request) {
-    return signRequest(credentials, EXPRESS_SERVICE, request, /* payload= */ null);
-  }
-
-  /** The token has a header of its own, in place of that of other temporary credentials. */
-  Future<SdkHttpRequest> signSessionRequest(
-      S3Session session, SdkHttpRequest request, ByteString body, boolean isUrgent) {
-    SdkHttpRequest withToken =
-        request.toBuilder().putHeader("x-amz-s3session-token", session.token()).build();
-    return signRequestAsync(session.credentials(), EXPRESS_SERVICE, withToken, body, isUrgent);
+  AwsCredentials getCredentials() {
+    return credentials;
   }
 
   private void scheduleRefresh() {
@@ -157,7 +95,7 @@ public final class S3Signer {
             .addCredentialsProvider(EnvironmentVariableCredentialsProvider.create())
             .addCredentialsProvider(
                 new LazyProvider(() -> WebIdentityTokenFileCredentialsProvider.create()))
-            .addCredentialsProvider(new LazyProvider(S3Signer::createProfileProvider))
+            .addCredentialsProvider(new LazyProvider(S3Credentials::createProfileProvider))
             .addCredentialsProvider(new LazyProvider(() -> ContainerCredentialsProvider.create()));
     if (location.isInstanceMetadataEnabled()) {
       chain.addCredentialsProvider(
