@@ -98,6 +98,7 @@ public final class CollectedInvoices {
   /** Stores the kept invoices again in the restored state, with their runs and their usage. */
   public void keepInvoices(Transaction transaction, JobRestores jobs) {
     List<Invoice> inserted = new ArrayList<>();
+    List<Invoice> updated = new ArrayList<>();
     List<Invoice> removed = new ArrayList<>();
     for (Change change : changes) {
       if (isKept(change)) {
@@ -105,9 +106,11 @@ public final class CollectedInvoices {
       }
       if (change.past == null) {
         (isKept(change) ? inserted : removed).add(change.current);
+      } else if (isKept(change)) {
+        updated.add(change.current);
       }
     }
-    jobs.storeRecords(inserted, removed);
+    jobs.storeRecords(inserted, updated, removed);
     billUsage(transaction);
   }
 

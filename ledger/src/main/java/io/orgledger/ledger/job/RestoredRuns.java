@@ -57,8 +57,8 @@ final class RestoredRuns {
             .contains(JobPeriods.getNextPeriodTime(job).toEpochMilli());
   }
 
-  /** Returns the number of a kept invoice that may have replaced the job's next run. */
-  OptionalLong findReplacingInvoice() {
+  /** Returns the number of an invoice that may have replaced the next run, of {@code feeAmount}. */
+  OptionalLong findReplacingInvoice(long feeAmount) {
     if (stored == null) {
       return OptionalLong.empty();
     }
@@ -71,26 +71,35 @@ final class RestoredRuns {
             ? job.getEarlierRuns(0).getPeriodMapping()
             : job.getPeriodMapping();
     var schedule = new JobSchedule(definition);
-    // An invoice that this schedule has a run for bills that run.
+    // An invoice bills only its own run if it has the same fee, and this schedule has that run.
     return stored.getInvoicesList().stream()
-        .filter(invoice -> !schedule.isRun(Instant.ofEpochMilli(invoice.getRunMillis())))
         .filter(
             invoice ->
-                PendingRuns.findTimeOfPeriod(
-                        definition, mapping, Instant.ofEpochMilli(invoice.getPeriodMillis()))
-                    .isEmpty())
-        .mapToLong(JobRestore.UnmatchedInvoice::getNumber)
+                invoice.getFeeAmount() != feeAmount
+                    || !(invoice.getHasRun()
+                        || schedule.isRun(Instant.ofEpochMilli(invoice.getRunMillis()))
+                        || PendingRuns.findTimeOfPeriod(
+                                definition,
+                                mapping,
+                                Instant.ofEpochMilli(invoice.getPeriodMillis()))
+                            .isPresent()))
+        .mapToLong(JobRestore.KeptInvoice::getNumber)
         .findFirst();
   }
 
-  /** Records that the invoice {@code invoiceNumber} has found its run, and so replaces no other. */
-  void removeInvoice(long invoiceNumber) {
+  /**
+   * Records that the invoice {@code invoiceNumber} has found its run, and so replaces no other if
+   * it has that run's {@code feeAmount}.
+   */
+  void removeInvoice(long invoiceNumber, long feeAmount) {
     if (stored == null) {
       return;
     }
-    List<JobRestore.UnmatchedInvoice> remaining =
+    List<JobRestore.KeptInvoice> remaining =
         stored.getInvoicesList().stream()
-            .filter(invoice -> invoice.getNumber() != invoiceNumber)
+            .filter(
+                invoice ->
+                    invoice.getNumber() != invoiceNumber || invoice.getFeeAmount() != feeAmount)
             .toList();
     if (remaining.size() < stored.getInvoicesCount()) {
       transaction.put(

@@ -1,6 +1,7 @@
 package io.orgledger.ledger.job;
 
 import static io.orgledger.ledger.invoice.InvoicePeriods.PERIOD_SUFFIX;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,7 +17,7 @@ import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.RunClaim;
-import io.orgledger.ledger.value.InvalidInputException;
+import io.orgledger.ledger.value.Identifiers;
 import io.orgledger.ledger.value.Rejections;
 import java.time.Instant;
 import java.util.List;
@@ -97,7 +98,7 @@ public final class RunInvoices {
     var restored = new RestoredRuns(transaction, job);
     if (claim != null) {
       invoices.claims.consumeClaim(claim);
-      restored.removeInvoice(claim.getInvoiceNumber());
+      restored.removeInvoice(claim.getInvoiceNumber(), InvoiceDraft.sumFees(request));
       // A later invoice for this run is then refused.
       InvoicePeriods.reservePeriodId(transaction, periodId, claim.getInvoiceNumber());
       return;
@@ -108,14 +109,14 @@ public final class RunInvoices {
           periodId,
           "an edit that was repeated after the restore has no run with its period, so the source may have billed it under another id");
     }
-    OptionalLong keptNumber = restored.findReplacingInvoice();
+    OptionalLong keptNumber = restored.findReplacingInvoice(InvoiceDraft.sumFees(request));
     if (keptNumber.isPresent()) {
       throw newAmbiguity(
           job,
           periodId,
           "invoice number "
               + keptNumber.getAsLong()
-              + ", which a restore has kept, may have replaced it after an undone edit or cancellation");
+              + " may have replaced it, through a write that a restore has undone");
     }
     InvoiceDraft.checkRequest(request);
     String id = request.getId();
@@ -133,13 +134,14 @@ public final class RunInvoices {
 
   /** Fails the next run of {@code job} until a caller's invoice claims it. */
   private static RejectedException newAmbiguity(Job job, String periodId, String reason) {
+    String id = periodId + PERIOD_SUFFIX;
+    // Only the longest job id, with a time that has milliseconds, has no room for the suffix.
+    boolean fits = id.getBytes(UTF_8).length <= Identifiers.MAX_BYTES;
     return new RejectedException(
         Rejections.CONFIRMATION_REQUIRED,
-        "the run at %s needs your invoice: %s; create the invoice %s, with one line of 0 if the run is already billed"
+        "the run at %s needs your invoice: %s; create the invoice \"%s\", with one line of 0 if the run is already billed"
             .formatted(
-                Instant.ofEpochMilli(job.getNextRunAtMillis()),
-                reason,
-                InvalidInputException.quoteText(periodId + PERIOD_SUFFIX)));
+                Instant.ofEpochMilli(job.getNextRunAtMillis()), reason, fits ? id : periodId));
   }
 
   /** A stated period takes precedence, unless the repeated edits have given its run another one. */

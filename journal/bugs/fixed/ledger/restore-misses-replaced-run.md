@@ -1,0 +1,18 @@
+# A restore missed six ways in which a run was replaced
+
+**Found by** an independent tester, a model, on real processes. Each charged a fee twice, without a confirmation.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| The replacement existed at the target | Only newer invoices counted | Every kept invoice counts, and so does a caller's since the job's last run, which may have been paid before the target |
+| An invoice of 0 had replaced the run | Only a changed job got a record | So does one whose removed invoice has another fee than the job |
+| Three restores | The current record replaced the past one | They are merged |
+| An edit had merged two runs | An invoice of the job itself counted for its own run only | It does so only if it has that run's fee |
+| The job was removed, and created again | An absent job got no invoice in its record | It does |
+| The cancellation had the update time of the creation | That time alone showed a change | The status and the definition are compared too |
+
+The error also truncated a long id of the invoice that it asked for.
+
+**Cost.** More confirmations: the first run after an undone change of a fee that was charged needs one.
+
+**Test.** `RevivedRunTest`.
