@@ -24,6 +24,9 @@ final class StoreOperation<T> {
   /** A request and two retries may each wait in the queue, in addition to the timeout. */
   private static final int QUEUE_WAIT_COUNT = 3;
 
+  /** A dependent action of a result may itself wait for a read of large records. */
+  private static final long MAX_RETENTION_NANOS = Duration.ofSeconds(2).toNanos();
+
   final Scheduler scheduler;
   final StoreSession session;
   final Duration timeout;
@@ -288,6 +291,7 @@ final class StoreOperation<T> {
       timeoutTimer.cancel();
       reservation.release();
       readMemory.release();
+      Runnable releaseResult = retainResult();
       if (archiveMemory != null) {
         archiveMemory.close();
       }
@@ -295,8 +299,32 @@ final class StoreOperation<T> {
       onFinished.accept(
           () -> {
             completion.run();
-            resultReservation.release();
+            releaseResult.run();
           });
     }
+  }
+
+  /**
+   * Makes the next read of large records wait for the dependent actions of a large result, which
+   * would otherwise find no memory to render it. Returns the action that ends that, on any thread.
+   */
+  private Runnable retainResult() {
+    if (archiveMemory == null) {
+      return resultReservation::release;
+    }
+    ArchiveMemory retained = workerArchiveMemory.get().createChild();
+    if (!retained.retainLargeResult(resultReservation.getByteCount())) {
+      retained.close();
+      return resultReservation::release;
+    }
+    Scheduler.Cancellable timer = scheduler.schedule(MAX_RETENTION_NANOS, retained::close);
+    return () -> {
+      resultReservation.release();
+      scheduler.execute(
+          () -> {
+            timer.cancel();
+            retained.close();
+          });
+    };
   }
 }

@@ -52,6 +52,20 @@ public final class ArchiveMemory {
     return child;
   }
 
+  /**
+   * Counts an existing result with the large records if it is large, and returns whether it is.
+   * Until {@link #close}, other reads of such records then leave the memory for its consumer.
+   */
+  public boolean retainLargeResult(long byteCount) {
+    if (isClosed || !account.isLarge(byteCount)) {
+      return false;
+    }
+    largeRecords.release();
+    largeRecords.reservation = account.getLargeItemAccount().createReservation();
+    largeRecords.coverBytes(byteCount);
+    return true;
+  }
+
   /** Returns whether this work or a part of it has waited for memory since the previous call. */
   public boolean pollWaiting() {
     boolean result = hasWaited || isWaiting();

@@ -163,9 +163,10 @@ public final class FeedRead {
           resolved -> {
             onPageGrown.accept(
                 heapBytes + records.stream().mapToLong(ChangeRecord::getReferencedLength).sum());
-            task.finish();
             var cursor = new FeedCursor(start.firstPartition(), positions);
+            // The receiver reserves a large page before another read gets this one's memory.
             onPage.accept(new Page(resolved, cursor, !openIndexes.isEmpty()));
+            task.finish();
           });
     }
 
