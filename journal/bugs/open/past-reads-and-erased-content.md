@@ -13,7 +13,6 @@ Most have one cause: the ledger infers its facts from differences of entries, an
 | Two replacements list the same event | `InvoiceEvents` matches voided lines by their values | `InvoiceEventListingTest` |
 | A large invoice run appears as an event | `RecordedEvents` reads an unknown old value as 0 | `IncompleteRecordTest` |
 | The feed omits a removed invoice | `Difference` drops an invoice with no new and an unknown old value | `IncompleteRecordTest` |
-| A scan omits the records before a gap | `KeyRead` reports the gap without the page's earlier records | `HistoryGapScenarioTest` |
 | Windows lose imported usage | `UsageWindows` assumes that no earlier version has later usage | `ImportedHistoryTest` |
 | A first invoice's events get 410 | An import's version is dated at the first takeover | `ImportedHistoryTest` |
 | A page is malformed JSON | The holder does not validate `properties`, and `ChangeJson` copies them | `MalformedPropertiesTest` |

@@ -212,7 +212,13 @@ final class KeyRead {
     List<ChangeRecord> records = new ArrayList<>(collector.records.size());
     for (ChangeRecord record : collector.records) {
       if (!followsChain(record)) {
-        reportGap(record.getVersion(), record.getPreviousTime());
+        Runnable report = () -> reportGap(record.getVersion(), record.getPreviousTime());
+        if (records.isEmpty() || records.get(0).getVersion() < latest.erasedVersion()) {
+          report.run();
+        } else {
+          // A receiver that skips a missing start would otherwise skip these records too.
+          sendPage(records, /* isComplete= */ false, report);
+        }
         return;
       }
       previous = record;
@@ -231,21 +237,25 @@ final class KeyRead {
       reportGap(latest.version() + 1, latest.time());
     } else if (isComplete || (last != null && (collector.isFull() || mayArriveLater()))) {
       collector = createCollector(latest, range, pageBytes);
-      LargeRecords.resolveReferences(
-          task,
-          records,
-          resolved -> {
-            if (callback.receiveResult(new ArchiveResult.KeyRecords(resolved, isComplete))
-                && !isComplete) {
-              task.releaseLargeRecords();
-              next.run();
-            }
-          });
+      sendPage(records, isComplete, next);
     } else if (mayArriveLater()) {
       callback.receiveResult(new ArchiveResult.NotArchived(scannedTime));
     } else {
       reportGap(latest.version() + 1, latest.time());
     }
+  }
+
+  private void sendPage(List<ChangeRecord> records, boolean isComplete, Runnable next) {
+    LargeRecords.resolveReferences(
+        task,
+        records,
+        resolved -> {
+          if (callback.receiveResult(new ArchiveResult.KeyRecords(resolved, isComplete))
+              && !isComplete) {
+            task.releaseLargeRecords();
+            next.run();
+          }
+        });
   }
 
   private boolean mayArriveLater() {

@@ -8,7 +8,6 @@ import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.KeyVersion;
 import io.orgledger.api.RejectedException;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.testkit.simulation.model.SimulatedHistory;
 import java.time.Duration;
@@ -28,7 +27,6 @@ class HistoryGapScenarioTest {
       new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
 
   @Test
-  @ExpectedFailure(message = "the retained versions")
   void returnsRecordsBeforeGapOrFails() {
     stopReplica(saveWrites("a", HistorySettings.DEFAULT, 3));
     stopReplica(saveWrites("b", HistorySettings.DEFAULT.withRetentionMillis(0), 1));
