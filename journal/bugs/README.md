@@ -5,7 +5,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Open
 
 - [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
-- [After one import, an edit in any later pause failed a new job](open/paused-edit-fails-job-after-old-import.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [After a restore, a resent late event moves to an earlier invoice (open)](open/resent-late-event-changes-invoice.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
@@ -123,6 +122,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ledger
 
+- [A restore missed six ways in which a run was replaced](fixed/ledger/restore-misses-replaced-run.md)
+- [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
 - [A cancelled job skipped a run when it got the same instants in another zone](fixed/ledger/cancelled-job-skips-run-in-other-zone.md)
 - [A cancelled job with a new time of day used the date of its former zone](fixed/ledger/cancelled-job-uses-date-of-former-zone.md)
@@ -258,14 +259,14 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [A cursor of feature level 3 from after a lossy promotion was accepted](fixed/operations/level-3-cursor-passes-promotion.md)
+- [One saved write before a restore made it repeat invoice numbers](fixed/operations/write-before-restore-repeats-numbers.md)
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
 - [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
 - [`promote --require-primary` finished a lossy promotion](fixed/operations/repeated-promotion-stays-lossy.md)
 - [A delayed copy of a key left its writes out of a promoted feed](fixed/operations/late-copy-after-incomplete-promotion.md)
 - [After a loss of writes, an `entry_version` condition matched another value](fixed/operations/entry-version-repeats-after-loss.md)
 - [A cursor of feature level 3 passed a lossy promotion once another had followed](fixed/operations/cursor-passes-earlier-promotion.md)
-- [A cursor of feature level 3 from after a lossy promotion is accepted (open)](open/level-3-cursor-passes-promotion.md)
-- [One saved write before a restore makes it repeat invoice numbers (open)](open/write-before-restore-repeats-numbers.md)
 - [`lossless true` lacked the organizations of an interrupted import](fixed/operations/lossless-promotion-lacks-import.md)
 - [A failed promotion left neither cluster serving](fixed/operations/failed-promotion-fences-primary.md)
 - [A deleted manifest of a standby lost writes or changes silently](fixed/operations/deleted-standby-manifest.md)
@@ -403,6 +404,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: state
 
+- [A scan of the retained changes omitted those before a gap](fixed/state/scan-omits-records-before-gap.md)
+- [Readers of large changes refused each other](fixed/state/readers-of-large-changes-refuse-each-other.md)
 - [The feed accepted the cursor of another cluster, and a change export refused that of a predecessor](fixed/state/feed-accepts-foreign-cursor.md)
 - [After an incomplete promotion the history had versions twice, and a read never ended](fixed/state/incomplete-promotion-corrupts-history.md)
 - [Checkpoints made a scan pin the deleted leaves again](fixed/state/checkpoints-repin-deleted-leaves.md)

@@ -93,7 +93,10 @@ final class ImportPass {
     if (failure != null) {
       throw new OrgledgerException(
           failure.getReason(),
-          failure.getMessage() + "; run the same import again to resume it",
+          failure.getMessage()
+              + (failure.getReason() == Reason.STOPPED
+                  ? ""
+                  : "; run the same import again to resume it"),
           failure);
     }
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -91,7 +92,8 @@ public final class Importer {
         new RestoreSource(
             isFinalExport ? sourceMillis : Math.max(System.currentTimeMillis(), sourceMillis + 1),
             files.stream().mapToLong(ImportFile::getChecksumSum).sum(),
-            files.stream().anyMatch(ImportFile::omitsOrgs));
+            files.stream().anyMatch(ImportFile::omitsOrgs),
+            isFinalExport ? OptionalLong.empty() : OptionalLong.of(sourceMillis));
     return DirectStoreWriter.openForRestore(location, settings, source);
   }
 

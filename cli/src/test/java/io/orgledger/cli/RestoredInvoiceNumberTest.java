@@ -4,7 +4,6 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -85,7 +84,7 @@ class RestoredInvoiceNumberTest extends RestoreFixture {
     expectJson(0, source.importText("{'org':'acme','next_invoice_number':5}"));
     exportSource();
     expectJson(0, target.importText("{'org':'globex','next_invoice_number':7}"));
-    expectJson(0, importBackup());
+    mergeBackup();
     target.startReplica();
     target.sendRequest("DELETE", "/v1/orgs/acme", "");
 
@@ -99,7 +98,7 @@ class RestoredInvoiceNumberTest extends RestoreFixture {
     expectJson(0, source.importText("{'org':'acme'}"));
     exportSource();
     expectJson(0, target.importText("{'org':'globex','next_invoice_number':7}"));
-    expectJson(0, importBackup());
+    mergeBackup();
     String finalExport = thirdDirectory.resolve("final.jsonl").toString();
     expectJson(0, target.runCommand("export", "--json", finalExport));
 
@@ -127,19 +126,36 @@ class RestoredInvoiceNumberTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the number of an organization that the export lacks")
-  void skipsLostNumbersInClusterThatHasSavedEventBeforeImport() throws Exception {
+  void refusesRestoreInClusterThatHasSavedEventBeforeImport() throws Exception {
     expectJson(0, source.importText("{'org':'acme'}"));
     exportSource();
     target.startReplica();
     target.postEvent("other", "early", 1, Instant.now());
     target.stopReplica();
+
+    CommandResult refusal = importBackup();
+
+    assertThat(refusal.exitCode()).isEqualTo(1);
+    assertThat(refusal.err()).contains("already has saved writes");
+    assertThat(
+            expectJson(
+                    0, target.runCommand("import", "--json", "--final-export", backup.toString()))
+                .required("created_orgs")
+                .asInt())
+        .as("the organizations that the refused import has left out")
+        .isEqualTo(1);
+  }
+
+  @Test
+  void skipsLostNumbersAfterEmptyExportInClusterThatHasHadReplica() throws Exception {
+    source.startReplica();
+    exportSource();
+    target.startReplica();
+    target.stopReplica();
     expectJson(0, importBackup());
     target.startReplica();
 
-    assertThat(createInvoice(target, "globex", "january"))
-        .as("the number of an organization that the export lacks")
-        .isGreaterThan(1_000_000_000_000L);
+    assertThat(createInvoice(target, "globex", "january")).isGreaterThan(1_000_000_000_000L);
   }
 
   @Test
@@ -164,6 +180,16 @@ class RestoredInvoiceNumberTest extends RestoreFixture {
     assertThat(postInvoice(target, "acme", "c", ",'number':" + (nextNumber + 1)).toString())
         .contains("that a restore has skipped");
     assertThat(createInvoice(target, "acme", "may")).isEqualTo(nextNumber + 1);
+  }
+
+  /** Adds the backup's organizations to a target in use, through an empty location. */
+  private void mergeBackup() throws IOException {
+    String finalExport = directory.resolve("merged.jsonl").toString();
+    try (var empty = new TestDeployment(directory.resolve("empty"))) {
+      expectJson(0, empty.runCommand("import", "--json", backup.toString()));
+      expectJson(0, empty.runCommand("export", "--json", finalExport));
+    }
+    expectJson(0, target.runCommand("import", "--json", "--final-export", finalExport));
   }
 
   private static long createInvoice(TestDeployment deployment, String org, String id)

@@ -12,6 +12,7 @@ import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.job.RepeatedEdits;
 import io.orgledger.ledger.value.Rejections;
 
 /** The operations on an organization as a whole. */
@@ -94,6 +95,9 @@ public final class Organizations {
         Codec.EMPTY,
         Codec.EMPTY,
         (transaction, none) -> {
+          if (!paused && transaction.isPaused()) {
+            RepeatedEdits.recordRestoreEnd(transaction);
+          }
           transaction.setPaused(paused);
           return none;
         });

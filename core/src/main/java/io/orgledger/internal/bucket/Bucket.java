@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -185,6 +186,12 @@ public final class Bucket {
 
   /** Returns the first shard's {@code cluster} object as this instance last read or wrote it. */
   public ClusterRecord getRecord() {
+    return stored.record();
+  }
+
+  /** Reads that object again. Blocks. */
+  public ClusterRecord reloadRecord() {
+    stored = Objects.requireNonNullElse(shards.get(0).readRecord(), stored);
     return stored.record();
   }
 

@@ -3,9 +3,11 @@ package io.orgledger.internal.direct;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.orgledger.api.OrgledgerException;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.execution.ImportedState;
 import io.orgledger.internal.loop.Futures;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.tcp.PeerKeys;
 import java.util.function.BooleanSupplier;
 
@@ -46,6 +48,22 @@ final class RestoreMarker {
         (source.lossyRestoreMillis() != 0 || source.isIncomplete()) && hasWrittenKey.getAsBoolean();
   }
 
+  /** Throws if the keys that the export lacks would repeat the source's numbers. */
+  private void checkEpochOfNewKeys(long sourceMillis) {
+    // Another partition of this restore raises the epoch before it writes a key.
+    ClusterRecord record = bucket.reloadRecord();
+    if (Math.max(record.getLossyRestoreMillis(), record.getIncompleteImportMillis())
+        <= sourceMillis) {
+      throw new OrgledgerException(
+          OrgledgerException.Reason.STOPPED,
+          "the cluster already has saved writes, so organizations that the export lacks would repeat"
+              + " their invoice numbers, and nothing was imported: restore into an empty location."
+              + " To add these organizations to this cluster, import a final export of their source"
+              + " or of that location, with --final-export",
+          null);
+    }
+  }
+
   /** Records that the restore has a key, whether or not it creates it. */
   void recordKey() {
     hasKeys = true;
@@ -67,6 +85,9 @@ final class RestoreMarker {
   private void markCluster() {
     if (isMarked) {
       return;
+    }
+    if (isInUse) {
+      source.continuedEpochMillis().ifPresent(this::checkEpochOfNewKeys);
     }
     boolean wasRestored = bucket.getRecord().getFirstRound() != 0;
     long nowMillis = System.currentTimeMillis();
@@ -95,7 +116,7 @@ final class RestoreMarker {
   /** Returns once running replicas have read the mark, which they need for keys not restored. */
   synchronized void finishRestore() {
     // The source may have created keys after an empty export.
-    if (!hasKeys && !hasHadReplicas()) {
+    if (!hasKeys && (!hasHadReplicas() || source.continuedEpochMillis().isPresent())) {
       markCluster();
     }
     try {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * A cursor of the change feed, with the cluster whose history it has read. A successor of that
  * cluster accepts it only up to the cut of the promotion (safety rule 63).
  *
- * @param clusterId empty if the cursor was issued below feature level 4
+ * @param clusterId empty if the cursor was issued below feature level 4, and before any lossy
+ *     promotion or by release 0.3.0
  */
 public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
   /** The text of a {@link FeedCursor} begins with an uppercase letter. */
@@ -42,8 +43,10 @@ public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
 
   /** Returns the text of {@code position} in the history of {@code cluster}. */
   public static String encodeCursor(FeedCursor position, ClusterRecord cluster) {
-    // A replica of release 0.3.0 could get the next request.
+    // A replica of release 0.3.0 could get the next request, which it would refuse. After a loss,
+    // only the name distinguishes this cluster's cursors from those that its primary still issues.
     return FeatureLevelStore.getLevel(cluster).isAtLeast(FeatureLevel.LEVEL_4)
+            || streamLossyOrigins(cluster).findAny().isPresent()
         ? addClusterId(position.encode(), formatId(getHistoryId(cluster)))
         : position.encode();
   }
@@ -62,7 +65,27 @@ public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
 
   /** Returns why the feed of {@code cluster} cannot continue at this cursor, or null. */
   public @Nullable String findRefusal(ClusterRecord cluster) {
-    long issuerId = clusterId.orElseGet(() -> inferIssuerId(cluster));
+    if (clusterId.isPresent()) {
+      return findRefusal(cluster, clusterId.getAsLong());
+    }
+    long latestTime = position.getLatestTime();
+    StandbyOrigin origin =
+        streamLossyOrigins(cluster)
+            .filter(candidate -> latestTime > candidate.getCutTime())
+            .min(Comparator.comparingLong(StandbyOrigin::getPromotionMillis))
+            .orElse(null);
+    String refusal =
+        origin == null ? null : findRefusal(cluster, origin.getPrimary().getClusterId());
+    // Only the primary has closed the times between a cut and its promotion.
+    return origin == null
+            || refusal == null
+            || latestTime < MILLISECONDS.toMicros(origin.getPromotionMillis())
+        ? refusal
+        : "the cursor names no cluster. If a replica of release 0.3.0 in cluster %s has issued it, use %s instead. Otherwise %s"
+            .formatted(formatId(getHistoryId(cluster)), encodeCursor(position, cluster), refusal);
+  }
+
+  private @Nullable String findRefusal(ClusterRecord cluster, long issuerId) {
     if (issuerId == getHistoryId(cluster)) {
       return null;
     }
@@ -82,20 +105,11 @@ public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
                 encodeCursor(position.rewindToTime(cutTime), cluster));
   }
 
-  /** Only its primary has closed the times between a cut and its promotion. */
-  private long inferIssuerId(ClusterRecord cluster) {
-    long latestTime = position.getLatestTime();
+  /** Omits the promotions by release 0.3.0, which have recorded no cut. */
+  private static Stream<StandbyOrigin> streamLossyOrigins(ClusterRecord cluster) {
     return Stream.concat(
             cluster.getEarlierLossyOriginsMap().values().stream(), Stream.of(cluster.getOrigin()))
-        .filter(
-            origin ->
-                origin.getIsLossy()
-                    && origin.getCutTime() != 0
-                    && latestTime > origin.getCutTime()
-                    && latestTime < MILLISECONDS.toMicros(origin.getPromotionMillis()))
-        .min(Comparator.comparingLong(StandbyOrigin::getPromotionMillis))
-        .map(origin -> origin.getPrimary().getClusterId())
-        .orElse(getHistoryId(cluster));
+        .filter(origin -> origin.getIsLossy() && origin.getCutTime() != 0);
   }
 
   private static String formatId(long clusterId) {

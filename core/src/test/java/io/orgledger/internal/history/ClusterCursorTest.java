@@ -2,7 +2,6 @@ package io.orgledger.internal.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.ClusterLink;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.StandbyOrigin;
@@ -76,11 +75,19 @@ class ClusterCursorTest {
 
   /** The old primary has served the consumer until after the promotion. */
   @Test
-  @ExpectedFailure(message = "the refusal of the old primary's cursor")
   void refusesCursorOfLevel3FromAfterLossyPromotion() {
     assertThat(findRefusal(firstAtLevel3, PartitionCursor.afterTime(6_000), createLossySecond()))
         .as("the refusal of the old primary's cursor")
         .isNotNull();
+  }
+
+  @Test
+  void acceptsOwnCursorsAtLevel3AfterLossyPromotion() {
+    ClusterRecord promoted = createLossySecond().toBuilder().setFeatureLevel(3).build();
+
+    assertThat(findRefusal(promoted, PartitionCursor.afterTime(6_000), promoted)).isNull();
+    assertThat(findRefusal(firstAtLevel3, PartitionCursor.afterTime(6_000), promoted))
+        .contains("dropped");
   }
 
   private ClusterRecord createLossySecond() {

@@ -155,6 +155,9 @@ public final class Jobs {
     Instant firstRun = getValidatedFirstRun(definition, now);
     checkCurrency(definition);
     InvoiceDraft.checkFeatureLevel(transaction, definition.getInvoice());
+    if (!transaction.isPaused()) {
+      RepeatedEdits.recordRestoreEnd(transaction);
+    }
     Job previous = JobStore.findJob(transaction, definition.getId());
     if (previous == null
         || !previous.getDefinition().getInvoice().equals(definition.getInvoice())) {

@@ -1,22 +1,36 @@
 package io.orgledger.ledger.job;
 
+import io.orgledger.api.Codec;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.DueRuns;
 import io.orgledger.ledger.proto.FormerSchedule;
 import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.Rejections;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits that a restore repeats after a run has become due. The restored job keeps that run, but
  * the source may have been edited before it. If one of the edits has no run with its period, the
  * source may therefore have billed it under another webhook id, which no stored data shows.
  */
-final class RepeatedEdits {
+public final class RepeatedEdits {
   /** Every run rewrites them. */
   private static final int MAX_SCHEDULE_COUNT = 100;
 
   private RepeatedEdits() {}
+
+  /**
+   * Records that no later edit repeats one of an export's source. A restore repeats all job writes
+   * in one pause, so a resume shows that, and so does a job write outside a pause.
+   */
+  public static void recordRestoreEnd(Transaction transaction) {
+    Instant restoreTime = findUnfinishedRestoreTime(transaction);
+    if (restoreTime != null) {
+      transaction.put(EntryNames.FINISHED_RESTORE_MILLIS, Codec.LONG, restoreTime.toEpochMilli());
+    }
+  }
 
   /** Adds the schedule of {@code edited} to its runs that were not due in the restored job. */
   static void recordEdit(Transaction transaction, Job previous, Job.Builder edited) {
@@ -43,12 +57,18 @@ final class RepeatedEdits {
     }
   }
 
-  /** A promotion loses no write that was charged, so only the import of an export can hide one. */
   private static boolean isImported(Transaction transaction, Job job) {
-    Instant restoreTime = transaction.findLossyRestoreTime();
+    Instant restoreTime = findUnfinishedRestoreTime(transaction);
+    return restoreTime != null && job.getLastRunAtMillis() <= restoreTime.toEpochMilli();
+  }
+
+  /** A promotion loses no write that was charged, so only the import of an export can hide one. */
+  private static @Nullable Instant findUnfinishedRestoreTime(Transaction transaction) {
+    Instant restoreTime = transaction.isRestored() ? transaction.findLossyRestoreTime() : null;
     return restoreTime != null
-        && transaction.isRestored()
-        && job.getLastRunAtMillis() <= restoreTime.toEpochMilli();
+            && restoreTime.toEpochMilli() > transaction.getLong(EntryNames.FINISHED_RESTORE_MILLIS)
+        ? restoreTime
+        : null;
   }
 
   /** Returns whether a repeated edit has had no run with the period of the next run. */

@@ -27,6 +27,9 @@ public final class EntryNames {
   /** Like {@link #INVOICE_NUMBER_OFFSET}, for {@link #LAST_TRANSFER_NUMBER}. */
   public static final String TRANSFER_NUMBER_OFFSET = "U";
 
+  /** Counter: the loss epoch of the latest restore whose writes are known to have been repeated. */
+  public static final String FINISHED_RESTORE_MILLIS = "ov";
+
   /** Followed by the meter. The value is its {@code ReturnedUsage}. */
   public static final String RETURNED_USAGE_PREFIX = "r";
 

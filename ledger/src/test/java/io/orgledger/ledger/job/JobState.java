@@ -7,6 +7,7 @@ import io.orgledger.api.NameRange;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.Organizations;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.proto.Invoice;
@@ -81,6 +82,10 @@ final class JobState {
             .setTimezone("UTC")
             .setInvoice(newRequest(1))
             .build());
+  }
+
+  void resumeOrganization() {
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
   }
 
   void cancelJob() {
@@ -240,6 +245,10 @@ final class JobState {
       case "getKey" -> JobFixture.ORG;
       case "getTime" -> time;
       case "isPaused" -> paused;
+      case "setPaused" -> {
+        paused = (boolean) arguments[0];
+        yield null;
+      }
       case "isRestored" -> restored;
       case "get" -> entries.get((String) arguments[0]);
       case "put" -> entries.put((String) arguments[0], (byte[]) arguments[1]);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.RejectedException;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.value.Rejections;
 import java.time.Duration;
@@ -188,17 +187,48 @@ class JobUndoTest {
   }
 
   @Test
-  @ExpectedFailure(message = "may have billed it")
   void runsEditedJobThatWasCreatedLongAfterAnImport() {
     JobState edited = state.exportState();
     edited.lossyRestoreTime = edited.time.minus(Duration.ofDays(365));
+    edited.paused = false;
     edited.putOneTimeJob(edited.time.plus(Duration.ofHours(1)));
-    edited.time = edited.time.plus(Duration.ofHours(3));
-    putSchedules(edited, "0 0 1 1 *@UTC");
 
-    edited.fireUntil(1);
+    editDueJobInPause(edited).fireUntil(1);
 
     assertThat(edited.listInvoices()).hasSize(1);
+  }
+
+  @Test
+  void runsRestoredJobThatIsEditedInLaterPause() {
+    JobState edited = createResumedRestore();
+
+    editDueJobInPause(edited).fireUntil(1);
+
+    assertThat(edited.listInvoices()).hasSize(1);
+  }
+
+  @Test
+  void confirmsRunThatIsEditedInPauseOfSecondRestore() {
+    JobState edited = createResumedRestore().exportState();
+    edited.lossyRestoreTime = edited.time.plusSeconds(1);
+
+    assertThatThrownBy(() -> editDueJobInPause(edited).fireUntil(1))
+        .hasMessageContaining("may have billed it");
+  }
+
+  private JobState createResumedRestore() {
+    state.putOneTimeJob(state.time.plus(Duration.ofHours(1)));
+    JobState restored = state.exportState();
+    restored.lossyRestoreTime = restored.time;
+    restored.resumeOrganization();
+    return restored;
+  }
+
+  private static JobState editDueJobInPause(JobState target) {
+    target.paused = true;
+    target.time = target.time.plus(Duration.ofHours(3));
+    putSchedules(target, "0 0 1 1 *@UTC");
+    return target;
   }
 
   /** The source makes two runs after the edits, which are due when the restore repeats those. */
