@@ -6,7 +6,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
-- [After a restore, a resent late event moves to an earlier invoice (open)](open/resent-late-event-changes-invoice.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
 - [A duplicated put stores erased content again, until the last sweep](open/duplicated-upload-after-erasure.md)
 - [A half-closed HTTP connection gets no answer (open)](open/half-closed-connection.md)
@@ -84,6 +83,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: http
 
+- [One Java event made pages of the feed malformed](fixed/http/malformed-properties-break-pages.md)
 - [The API token reached an admin-only version of a command](fixed/http/admin-only-version.md)
 - [An answer had later content than its version](fixed/http/answer-newer-than-version.md)
 - [Admitted writes of a burst of new keys timed out](fixed/http/burst-of-new-keys-times-out.md)
@@ -122,6 +122,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ledger
 
+- [Usage windows omitted imported usage once it was invoiced](fixed/ledger/windows-omit-imported-usage.md)
+- [A large write showed a false event, or omitted a removed invoice](fixed/ledger/unknown-old-value-read-as-absent.md)
+- [After a restore, a late event moved usage between invoices](fixed/ledger/resent-late-event-changes-invoice.md)
+- [An invoice listed too few events, or another invoice's](fixed/ledger/invoice-lists-wrong-events.md)
 - [A restore missed six ways in which a run was replaced](fixed/ledger/restore-misses-replaced-run.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
@@ -259,6 +263,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [The manual's query changed identifiers, or failed](fixed/operations/unpaid-query-infers-types.md)
 - [A cursor of feature level 3 from after a lossy promotion was accepted](fixed/operations/level-3-cursor-passes-promotion.md)
 - [One saved write before a restore made it repeat invoice numbers](fixed/operations/write-before-restore-repeats-numbers.md)
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)

@@ -4,20 +4,12 @@ Independent testers, all models, showed these on real processes of 0.3.0. No fix
 
 ## Wrong answers
 
-Most have one cause: the ledger infers its facts from differences of entries, and a command does not record them.
+An import has no record.
 
 | Symptom | Cause | Test |
 | --- | --- | --- |
-| After a restore, an invoice lists too few events | `InvoiceEvents` assigns them to the kept invoice, and skips its check of the sum | `InvoiceEventListingTest` |
-| A corrected invoice lists a deferred event | `BillingStep` infers the deferral from the line's latest time | `InvoiceEventListingTest` |
-| Two replacements list the same event | `InvoiceEvents` matches voided lines by their values | `InvoiceEventListingTest` |
-| A large invoice run appears as an event | `RecordedEvents` reads an unknown old value as 0 | `IncompleteRecordTest` |
-| The feed omits a removed invoice | `Difference` drops an invoice with no new and an unknown old value | `IncompleteRecordTest` |
-| Windows lose imported usage | `UsageWindows` assumes that no earlier version has later usage | `ImportedHistoryTest` |
 | A first invoice's events get 410 | An import's version is dated at the first takeover | `ImportedHistoryTest` |
-| A page is malformed JSON | The holder does not validate `properties`, and `ChangeJson` copies them | `MalformedPropertiesTest` |
 | The manual's query omits imported invoices | An import has no record | `ImportedInvoiceExportTest`, on the query's input |
-| That query changes identifiers, or fails | `read_json` infers the types; the query needs `columns` | None: the build has no DuckDB |
 
 ## Leaks
 

@@ -56,7 +56,7 @@ Nothing records which invoice replaces a voided one, and reopening the voided on
 
 Undoing an earlier restore can bring back a removed invoice, which has the same risk. Across a charge, that is refused: the state before that invoice is still a valid target.
 
-One case still [moves usage between invoices](../../bugs/open/resent-late-event-changes-invoice.md), and bills it once in all.
+A late event of a kept invoice [stays out of a removed one](../../bugs/fixed/ledger/resent-late-event-changes-invoice.md), in any order of the repeated writes.
 
 ## Undone job edits
 

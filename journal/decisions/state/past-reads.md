@@ -43,8 +43,15 @@ The reader uses the state when that suffices, as for the current billing period,
 
 ## The events behind an invoice
 
-Timestamps do not suffice: a late event goes on a later invoice, a quarter hour can be deferred, and a voided line moves as one sum. `InvoiceEvents` reads the creation record of each invoice that overlaps the lines,
-usually one, and assigns each event to the first later invoice that covers it. The last page verifies that the events add up to the lines.
+Timestamps do not suffice: a late event goes on a later invoice, a quarter hour can be deferred, and a voided line moves as one sum. Each creation, void and restore therefore stores a `UsageMove`, and `LineSources` repeats the moves that overlap the lines.
+Without a time filter, the last page verifies that the events add up to the lines.
+
+| Where the facts are | Assessment |
+| --- | --- |
+| Inferred from the creation's change record | [Wrong in three cases](../../bugs/fixed/ledger/invoice-lists-wrong-events.md). It remains for invoices from below feature level 4, and refuses the ambiguous ones |
+| In the invoice | A kept invoice has the facts of its undone past, and a replacement could exceed the size limit |
+| An origin in each returned sum | A new binary format, and no place for a restore's ranges |
+| One entry for each move | Chosen. A restore removes exactly the undone ones. It costs about 50 bytes for each invoice and void, and nothing for an event |
 
 ## The feed
 

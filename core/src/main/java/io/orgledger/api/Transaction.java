@@ -81,6 +81,14 @@ public interface Transaction extends StateView {
   }
 
   /**
+   * Returns the versions at which this write's request id was saved before {@linkplain
+   * #applyRestore restores} undid them. It is empty unless the request is sent again after one.
+   */
+  default List<Long> listUndoneRequestVersions() {
+    return List.of();
+  }
+
+  /**
    * Schedules {@code command} to run once at or after {@code dueTime}, replacing any timer with the
    * same {@code id}. It fires even if the key gets no traffic. The write that runs the command also
    * removes the timer, so its effect is applied once; the command may set the timer again.

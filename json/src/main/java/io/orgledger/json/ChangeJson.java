@@ -16,6 +16,7 @@ import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.usage.UsageReport.MeterUsage;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.IdempotencyKeys;
+import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.WorkStatuses;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -74,8 +75,14 @@ public enum ChangeJson {
         .putText("meter", event.meter())
         .putText("quantity", Decimals.formatDecimal(event.quantity()))
         .putText("timestamp", formatTime(event.timestamp()));
-    putCallerJson(json, "properties", event.properties().isEmpty() ? "{}" : event.properties())
-        .putNumber("version", recorded.version());
+    String properties = event.properties();
+    // A holder stores what a Java caller has sent, which would cost it a parse to check.
+    if (this == NESTED && !properties.isEmpty() && !JsonTexts.isOneValue(properties)) {
+      json.putText("properties", properties);
+    } else {
+      putCallerJson(json, "properties", properties.isEmpty() ? "{}" : properties);
+    }
+    json.putNumber("version", recorded.version());
   }
 
   /** A warehouse infers one format for a column, so the fraction has a fixed length there. */
@@ -95,16 +102,19 @@ public enum ChangeJson {
         .putText("unbilled", usage == null ? "0" : Decimals.formatDecimal(usage.unbilled()));
   }
 
-  /** A deleted invoice has its last values. */
+  /** A deleted invoice has its last values, unless the record lacks them. */
   private void putInvoice(JsonWriter json, Difference.Item<Invoice> item) {
     Invoice invoice = requireNonNull(item.after() != null ? item.after() : item.before());
-    json.putText("id", invoice.getId())
+    boolean isKnown = !invoice.getId().isEmpty();
+    json.putText("id", isKnown ? invoice.getId() : null)
         .putBoolean("deleted", item.after() == null)
         .putNumber("number", invoice.getNumber())
-        .putText("status", Invoices.formatStatus(invoice.getStatus()))
-        .putText("currency", invoice.getCurrency())
-        .putNumber("total", invoice.getTotal())
-        .putText("created_at", formatTime(Instant.ofEpochMilli(invoice.getCreatedAtMillis())))
+        .putText("status", isKnown ? Invoices.formatStatus(invoice.getStatus()) : null)
+        .putText("currency", isKnown ? invoice.getCurrency() : null)
+        .putJson("total", isKnown ? Long.toString(invoice.getTotal()) : "null")
+        .putText(
+            "created_at",
+            isKnown ? formatTime(Instant.ofEpochMilli(invoice.getCreatedAtMillis())) : null)
         .putNumber("collection_count", invoice.getCollectionCount())
         .putObjects("lines", invoice.getLinesList(), ChangeJson::putLine);
     putCallerJson(

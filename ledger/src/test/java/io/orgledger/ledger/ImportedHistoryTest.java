@@ -26,7 +26,6 @@ class ImportedHistoryTest extends PastReadFixture {
   private final Instant today = Instant.now().truncatedTo(DAYS);
 
   @Test
-  @ExpectedFailure(message = "the sum of the windows after the invoice")
   void keepsImportedUsageInWindowsAfterInvoice() {
     startReplica();
     Instant periodEnd = today.plus(10, DAYS);

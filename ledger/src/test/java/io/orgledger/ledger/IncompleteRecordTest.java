@@ -8,7 +8,6 @@ import io.orgledger.api.ChangeRange;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.history.Difference;
 import io.orgledger.ledger.history.RecordedEvents;
 import io.orgledger.ledger.job.Jobs;
@@ -51,7 +50,6 @@ class IncompleteRecordTest extends PastReadFixture {
           });
 
   @Test
-  @ExpectedFailure(message = "the event of the invoice run")
   void findsNoEventInLargeInvoiceRun() {
     startReplica(builder -> builder.addCommand(recordDailyUsage));
     for (long index = 0; index < METER_COUNT; index += METERS_PER_WRITE) {
@@ -83,7 +81,6 @@ class IncompleteRecordTest extends PastReadFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the invoices that the restore removes")
   void showsInvoiceThatLargeRestoreRemoves() {
     startReplica();
     long targetVersion = saveEvent("e1", 1, day);

@@ -23,7 +23,6 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.history.Difference;
 import io.orgledger.ledger.history.EventFilter;
@@ -281,7 +280,7 @@ class RestorationTest {
     assertThat(runCommand(Invoices.CREATE, createRequest("i2", false).build()).getTotal())
         .isEqualTo(60);
     assertThat(readUsage()).containsExactly(103L, 0L);
-    assertThat(listEventIds("i2")).containsExactly("resent", "new");
+    assertThat(listEventIds("i2")).containsExactly(null, "resent", "new");
     assertThat(collections).hasSize(1);
   }
 
@@ -431,25 +430,42 @@ class RestorationTest {
     assertThat(listInvoices()).extracting(Invoice::getId).containsExactly("replacement");
   }
 
-  @Test
-  @ExpectedFailure(message = "the total of the repeated invoice")
-  void repeatedInvoiceOmitsResentEventOfKeptInvoice() {
+  /** Without {@code hasNextEvent}, the kept invoice has only the late event. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, 1",
+    "true, true, 2",
+    "true, false, 2",
+    "false, true, 1",
+    "false, false, 1"
+  })
+  void repeatedInvoiceOmitsResentEventOfKeptInvoice(
+      boolean hasNextEvent, boolean resendsFirst, int restoreCount) {
     long version = sendEvent("e1", 100).version();
     InvoiceRequest first = createRequest("i1", false).build();
     runCommand(Invoices.CREATE, first);
     sendEvent("late", 7);
-    submitWrite(Usage.newWrite(ORG, "next", UsageEvent.of("api", 1, day.plusSeconds(7200))));
+    if (hasNextEvent) {
+      submitWrite(Usage.newWrite(ORG, "next", UsageEvent.of("api", 1, day.plusSeconds(7200))));
+    }
     runCommand(
         Invoices.CREATE,
         createRequest("i2", true).setUsageBeforeMillis(day.toEpochMilli() + 10_800_000).build());
     waitUntilPaid();
 
-    restoreVersion(version);
-    sendEvent("late", 7);
+    for (int index = 0; index < restoreCount; index++) {
+      restoreVersion(version);
+      if (resendsFirst) {
+        sendEvent("late", 7);
+      }
+    }
 
     assertThat(runCommand(Invoices.CREATE, first).getTotal())
         .as("the total of the repeated invoice")
         .isEqualTo(100);
+    assertThat(listEventIds("i1")).containsExactly("e1");
+    sendEvent("late", 7);
+    assertThat(readUsage()).containsExactly(107L, hasNextEvent ? -1L : 0L);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static io.orgledger.server.ApiClient.formatEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import java.math.BigDecimal;
@@ -21,7 +20,6 @@ class MalformedPropertiesTest {
   @RegisterExtension static final TestFleet FLEET = new TestFleet();
 
   @Test
-  @ExpectedFailure(message = "the page of changes is JSON")
   void listsChangesAfterEventWithMalformedProperties() throws Exception {
     ApiClient api = FLEET.getClient(0);
     Instant timestamp = Instant.now();

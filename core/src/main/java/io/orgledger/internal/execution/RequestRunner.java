@@ -19,9 +19,12 @@ import io.orgledger.internal.state.UndoneRanges;
 import io.orgledger.internal.time.TimeInterval;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.tree.WriteTooLargeException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * Runs a query, or a write whose request id is new. Any other write is answered from what its id
@@ -156,15 +159,14 @@ final class RequestRunner {
           ErrorCodes.RESTORING,
           "a restore of the key is about to be applied");
     }
-    return command == null
-        ? Outcomes.createUnsupported(round, state, request)
-        : applyRequest(
-            command,
-            new StateTransaction(key, state, pins, time, cluster),
-            state,
-            round,
-            request,
-            pins);
+    if (command == null) {
+      return Outcomes.createUnsupported(round, state, request);
+    }
+    var transaction = new StateTransaction(key, state, pins, time, cluster);
+    if (lookup instanceof RequestLookup.Undone undone) {
+      transaction.undoneRequestVersions = undone.versions();
+    }
+    return applyRequest(command, transaction, state, round, request, pins);
   }
 
   /** Skips the ids of undone writes. A new id needs no read of their ranges. */
@@ -178,9 +180,18 @@ final class RequestRunner {
       return lookup;
     }
     ByteString ranges = state.get(StoredNames.UNDONE_VERSIONS, pins);
-    return ranges == null || (lookup instanceof RequestLookup.Duplicate && isIrreversible(request))
-        ? lookup
-        : state.findRequest(request, nowMillis, pins, UndoneRanges.decodePredicate(ranges));
+    if (ranges == null || (lookup instanceof RequestLookup.Duplicate && isIrreversible(request))) {
+      return lookup;
+    }
+    LongPredicate isUndone = UndoneRanges.decodePredicate(ranges);
+    List<Long> skippedVersions = new ArrayList<>();
+    lookup =
+        state.findRequest(
+            request,
+            nowMillis,
+            pins,
+            version -> isUndone.test(version) && skippedVersions.add(version));
+    return lookup instanceof RequestLookup.New ? new RequestLookup.Undone(skippedVersions) : lookup;
   }
 
   private boolean isIrreversible(Request request) {

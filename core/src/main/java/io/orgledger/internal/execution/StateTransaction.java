@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
 class StateTransaction extends StateReader implements Transaction {
   final TimeInterval time;
+  List<Long> undoneRequestVersions = List.of();
   private final KeyState state;
   private final ClusterStatus cluster;
   private final FeatureLevel featureLevel;
@@ -62,6 +63,11 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public int getFeatureLevel() {
     return featureLevel.getNumber();
+  }
+
+  @Override
+  public List<Long> listUndoneRequestVersions() {
+    return undoneRequestVersions;
   }
 
   @Override

@@ -1,11 +1,17 @@
 package io.orgledger.internal.requestid;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 
-/** The outcome of {@link KeyState#findRequest}. Only {@link New} may be applied. */
+/**
+ * The outcome of {@link KeyState#findRequest}. Only {@link New} and {@link Undone} may be applied.
+ */
 public sealed interface RequestLookup {
   /** No retained write has this id. */
   record New() implements RequestLookup {}
+
+  /** Only the writes with {@code versions} have this id, and restores have undone them. */
+  record Undone(List<Long> versions) implements RequestLookup {}
 
   /**
    * The write with {@code version}, which may not be saved yet, has this id and request hash.

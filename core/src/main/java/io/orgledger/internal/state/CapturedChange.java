@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.proto.Request;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +64,27 @@ public record CapturedChange(
         index++) {
       ByteString oldValue = oldValueReader.apply(mutations.get(index).name());
       oldBytes += oldValue == null ? 0 : oldValue.size();
-      oldValues[index] = oldValue != null && oldBytes > MAX_OLD_VALUE_BYTES ? UNKNOWN : oldValue;
+      oldValues[index] = oldValue;
+    }
+    if (oldBytes > MAX_OLD_VALUE_BYTES) {
+      dropLargestValues(oldValues, oldBytes);
     }
     return new CapturedChange(origin, mutations, Arrays.asList(oldValues), nowMillis);
+  }
+
+  private static void dropLargestValues(@Nullable ByteString[] oldValues, long oldBytes) {
+    int[] sizes =
+        Arrays.stream(oldValues).mapToInt(value -> value == null ? 0 : value.size()).toArray();
+    Iterator<Integer> indexes =
+        IntStream.range(0, sizes.length)
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> -sizes[index]))
+            .iterator();
+    for (long keptBytes = oldBytes; keptBytes > MAX_OLD_VALUE_BYTES; ) {
+      int index = indexes.next();
+      keptBytes -= sizes[index];
+      oldValues[index] = UNKNOWN;
+    }
   }
 
   public boolean isErasure() {

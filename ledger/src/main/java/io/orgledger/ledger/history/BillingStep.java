@@ -1,104 +1,89 @@
 package io.orgledger.ledger.history;
 
-import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
-import static io.orgledger.ledger.value.Timestamps.QUARTER_HOUR_MILLIS;
+import static java.util.Objects.requireNonNull;
 
-import io.orgledger.api.Change;
-import io.orgledger.api.ChangeRange;
-import io.orgledger.api.EntryChange;
-import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.HistoryReader;
-import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.invoice.Invoices;
-import io.orgledger.ledger.proto.DeferredUsage;
 import io.orgledger.ledger.proto.Invoice;
-import io.orgledger.ledger.storage.EntryNames;
-import io.orgledger.ledger.usage.UsageChanges;
+import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.usage.UsageSum;
-import io.orgledger.ledger.value.InvalidInputException;
-import java.time.Instant;
-import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
-/** The write that created an invoice, and which usage it took. */
-final class BillingStep {
-  final long version;
-  final boolean isUsageReturned;
+/**
+ * One move of an invoice's usage, with the defaults of its record filled in.
+ *
+ * @param lines the invoice's lines by meter
+ * @param claims by meter; empty for a void
+ */
+record BillingStep(UsageMove move, Map<String, UsageSum> lines, Map<String, Claim> claims) {
+  static final Comparator<BillingStep> ORDER =
+      Comparator.comparingLong(BillingStep::getVersion)
+          .thenComparingLong(step -> step.move.getSequenceNumber())
+          .thenComparing(BillingStep::isVoid);
 
-  /** The invoice's lines by meter. */
-  final Map<String, UsageSum> sums;
-
-  /** For each priced meter, the time before which the write took all unbilled events. */
-  private final Map<String, Long> endMillisByMeter = new HashMap<>();
-
-  /** The lines of voided invoices that the write took. */
-  private final Map<String, List<UsageSum>> takenSumsByMeter = new HashMap<>();
-
-  private BillingStep(Invoice invoice, Change creation) {
-    version = creation.getVersion();
-    isUsageReturned = invoice.getIsUsageReturned();
-    sums = Invoices.getUsageSums(invoice);
-    String meterPrefix = NAMESPACE.qualifyName(EntryNames.METER_PREFIX);
-    String returnedPrefix = NAMESPACE.qualifyName(EntryNames.RETURNED_USAGE_PREFIX);
-    long beforeMillis = invoice.getUsageBeforeMillis();
-    for (EntryChange entry : creation.listEntries()) {
-      if (entry.name().startsWith(meterPrefix)) {
-        endMillisByMeter.put(entry.name().substring(meterPrefix.length()), beforeMillis);
-      } else if (entry.name().startsWith(returnedPrefix)) {
-        takenSumsByMeter.put(
-            entry.name().substring(returnedPrefix.length()), UsageChanges.listTakenSums(entry));
-      }
+  /** A half-open range of times. */
+  record Range(long startMillis, long endMillis) {
+    static Range ofTimesBefore(long endMillis) {
+      return new Range(Long.MIN_VALUE, endMillis);
     }
-    long slotStartMillis = beforeMillis - Math.floorMod(beforeMillis, QUARTER_HOUR_MILLIS);
-    for (DeferredUsage deferred : invoice.getDeferredUsageList()) {
-      // A voided invoice's usage can be deferred while the last quarter hour is billed.
-      UsageSum sum = sums.get(deferred.getMeter());
-      if (sum == null || sum.latestMillis() < slotStartMillis) {
-        endMillisByMeter.put(deferred.getMeter(), slotStartMillis);
-      }
+
+    boolean containsTime(long millis) {
+      return millis >= startMillis && millis < endMillis;
     }
   }
 
-  /** Finds the write that created {@code invoice}, which is the first after its creation time. */
-  static CompletableFuture<BillingStep> readStep(
-      HistoryReader history, String org, Invoice invoice) {
-    String name = NAMESPACE.qualifyName(EntryNames.ofInvoice(invoice.getNumber()));
-    List<BillingStep> found = new ArrayList<>();
-    return history
-        .scanChanges(
-            org,
-            ChangeRange.ofVersionsAfter(0)
-                .withAfterTime(Instant.ofEpochMilli(invoice.getCreatedAtMillis() - 1)),
-            change -> {
-              if (change.listEntries().stream().anyMatch(entry -> entry.name().equals(name))) {
-                found.add(new BillingStep(invoice, change));
-              }
-              return found.isEmpty();
-            })
-        .thenApply(
-            position -> {
-              if (found.isEmpty()) {
-                throw new RejectedException(
-                    ErrorCodes.HISTORY_UNAVAILABLE,
-                    "the history has no record of the creation of invoice "
-                        + InvalidInputException.quoteText(invoice.getId()));
-              }
-              return found.get(0);
-            });
+  /**
+   * What a step has taken of one meter's unbilled usage.
+   *
+   * @param events the timestamps of the events
+   * @param sums the latest times of the returned sums
+   * @param difference by which all that exceeds the line; zero except in a restore
+   * @param differenceMillis the latest time of the returned sum with that difference
+   */
+  record Claim(Range events, Range sums, BigDecimal difference, long differenceMillis) {
+    Claim(Range events, Range sums) {
+      this(events, sums, BigDecimal.ZERO, 0);
+    }
   }
 
-  /** Returns whether this write took {@code recorded}, unless an earlier one has. */
-  boolean coversEvent(RecordedEvent recorded) {
-    Long endMillis = endMillisByMeter.get(recorded.event().meter());
-    return endMillis != null
-        && recorded.version() < version
-        && recorded.event().timestamp().toEpochMilli() < endMillis;
+  static BillingStep ofMove(UsageMove move, Invoice invoice) {
+    Map<String, UsageSum> lines = Invoices.getUsageSums(invoice);
+    Map<String, Claim> claims = new HashMap<>();
+    Range period = Range.ofTimesBefore(invoice.getUsageBeforeMillis());
+    boolean isCreation = move.getKind() == UsageMove.Kind.KIND_CREATION;
+    if (isCreation) {
+      lines.forEach(
+          (meter, line) ->
+              claims.put(meter, new Claim(Range.ofTimesBefore(line.latestMillis() + 1), period)));
+    }
+    for (UsageMove.Meter meter : move.getMetersList()) {
+      var events = new Range(meter.getEventsStartMillis(), meter.getEventsEndMillis());
+      claims.put(
+          meter.getName(),
+          isCreation
+              ? new Claim(events, period)
+              : new Claim(
+                  events,
+                  new Range(
+                      meter.getSumsStartMillis(),
+                      requireNonNull(lines.get(meter.getName())).latestMillis() + 1),
+                  new BigDecimal(meter.getDifference()),
+                  meter.getDifferenceMillis()));
+    }
+    return new BillingStep(move, lines, claims);
   }
 
-  List<UsageSum> getTakenSums(String meter) {
-    return takenSumsByMeter.getOrDefault(meter, List.of());
+  long getVersion() {
+    return move.getVersion();
+  }
+
+  long getInvoiceNumber() {
+    return move.getInvoiceNumber();
+  }
+
+  boolean isVoid() {
+    return move.getKind() == UsageMove.Kind.KIND_VOID;
   }
 }

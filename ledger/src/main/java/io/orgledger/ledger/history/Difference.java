@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a write changes, or a restore would change, in the terms of the ledger.
  *
- * @param invoices named by their ids
+ * @param invoices named by their ids. A removed one that the record lacks has only its number
  * @param jobs with the progress, but not always the definition
  */
 public record Difference(
@@ -59,6 +59,9 @@ public record Difference(
         Invoice invoice = item.after != null ? item.after : item.before;
         if (invoice != null) {
           invoices.add(new Item<>(invoice.getId(), item.before, item.after));
+        } else if (!change.isOldValueKnown()) {
+          long number = EntryNames.parseInvoiceNumber(name);
+          invoices.add(new Item<>("", Invoice.newBuilder().setNumber(number).build(), null));
         }
       }
       case EntryNames.JOB_PREFIX -> jobs.add(decodeItem(suffix, change, Jobs::decodeJob));

@@ -122,9 +122,9 @@ public final class EventListing {
 
   private boolean visitChange(Change change) {
     lastChange = change;
-    for (RecordedEvent recorded : context.listEvents(change)) {
-      if (filter.matchesEvent(recorded.event())
-          && (invoice == null || invoice.containsEvent(recorded))) {
+    for (RecordedEvent recorded :
+        invoice == null ? context.listEvents(change) : invoice.listEvents(change)) {
+      if (filter.matchesEvent(recorded.event())) {
         events.add(recorded);
         quantity = quantity.add(recorded.event().quantity());
         characterCount += recorded.event().properties().length();
@@ -143,7 +143,7 @@ public final class EventListing {
     BigDecimal expected =
         invoice == null || filter.from() != null || filter.to() != null
             ? null
-            : invoice.findQuantity();
+            : invoice.getQuantity();
     if (expected != null && expected.compareTo(quantity) != 0) {
       throw new RejectedException(
           ErrorCodes.HISTORY_UNAVAILABLE,

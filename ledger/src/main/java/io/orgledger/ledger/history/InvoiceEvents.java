@@ -2,12 +2,17 @@ package io.orgledger.ledger.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.orgledger.api.Change;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.PastPoint;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.StateView;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.invoice.UsageMoves;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.UsageMove;
+import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.UsageChanges;
 import io.orgledger.ledger.usage.UsageSum;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -17,34 +22,74 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides which events are behind the lines of an invoice. An event belongs to the first later
- * invoice that covers it, and after that one is voided, to the invoice that takes its line.
- */
+/** Decides which events are behind the lines of an invoice. */
 final class InvoiceEvents {
   final ScanContext context;
+
+  /** The version that created the invoice, or 0 if no line is selected. */
+  private final long version;
 
   /** The invoice's lines that the listing selects. */
   private final Map<String, UsageSum> sums;
 
-  /** The invoices that can have taken such events, oldest first, and last the invoice itself. */
-  private final List<BillingStep> steps;
+  private final boolean mayHaveResentUsage;
+  private final Map<String, LineSources> sourcesByMeter = new HashMap<>();
+  private final Map<Long, List<RecordedEvent>> adjustmentsByVersion = new HashMap<>();
 
-  /** For each meter, the steps whose events are on the invoice. */
-  private final Map<String, Set<BillingStep>> sourcesByMeter = new HashMap<>();
-
+  /**
+   * The invoices that can have taken events of {@code sums}.
+   *
+   * @param steps their recorded moves
+   * @param unrecorded the target and earlier invoices, if those moves do not show their usage
+   * @param unrecordedVoids the voided invoices whose void has no move
+   */
   private record Candidates(
-      ScanContext context, Map<String, UsageSum> sums, List<Invoice> invoices) {}
+      ScanContext context,
+      boolean mayHaveResentUsage,
+      long targetNumber,
+      Map<String, UsageSum> sums,
+      List<BillingStep> steps,
+      List<Invoice> unrecorded,
+      List<Invoice> unrecordedVoids) {}
 
-  private InvoiceEvents(Candidates candidates, List<BillingStep> steps) {
+  private InvoiceEvents(Candidates candidates, List<InferredCreation> inferred) {
     context = candidates.context;
     sums = candidates.sums;
-    this.steps = steps;
-    sums.keySet().forEach(meter -> sourcesByMeter.put(meter, findSources(meter)));
+    mayHaveResentUsage = candidates.mayHaveResentUsage;
+    List<BillingStep> steps = new ArrayList<>(candidates.steps);
+    inferred.forEach(creation -> steps.add(creation.toStep()));
+    BillingStep last =
+        steps.stream()
+            .filter(step -> isCreation(step, candidates.targetNumber))
+            .findAny()
+            .orElse(null);
+    version = last == null ? 0 : last.getVersion();
+    for (InferredCreation creation : inferred) {
+      if (creation.version < version && context.undone().containsVersion(creation.version)) {
+        throw InferredCreation.newRefusal(creation.invoice, "a restore by 0.3.0 has kept it");
+      }
+    }
+    for (String meter : sums.keySet()) {
+      List<BillingStep> meterSteps = new ArrayList<>(steps);
+      for (Invoice voided : candidates.unrecordedVoids) {
+        addInferredVoid(meter, voided, candidates.unrecordedVoids, inferred, meterSteps);
+      }
+      meterSteps.removeIf(step -> BillingStep.ORDER.compare(step, requireNonNull(last)) > 0);
+      meterSteps.sort(BillingStep.ORDER);
+      var sources = new LineSources(meter, meterSteps);
+      sourcesByMeter.put(meter, sources);
+      for (RecordedEvent adjustment : sources.listAdjustments()) {
+        adjustmentsByVersion
+            .computeIfAbsent(adjustment.version(), unused -> new ArrayList<>())
+            .add(adjustment);
+      }
+    }
   }
 
   /** The result has the organization's current round and version. */
@@ -59,83 +104,178 @@ final class InvoiceEvents {
         .thenCompose(
             state -> {
               Candidates candidates = state.requireValue();
-              return readSteps(history, org, candidates.invoices)
+              return readCreations(history, org, candidates)
                   .thenCompose(
-                      steps -> {
-                        var events = new InvoiceEvents(candidates, steps);
-                        if (!candidates.context.undone().containsVersion(events.getVersion())) {
-                          return CompletableFuture.completedFuture(
-                              PastStates.withValue(state, events));
+                      inferred -> {
+                        for (InferredCreation creation : inferred) {
+                          if (creation.invoice.getNumber() == candidates.targetNumber
+                              && candidates.context.undone().containsVersion(creation.version)) {
+                            // A restore has kept the invoice, which has the events of its own time.
+                            PastPoint created = PastPoint.ofVersion(creation.version);
+                            return readInvoice(history, org, created, id, meter)
+                                .thenApply(
+                                    past -> PastStates.withValue(state, past.requireValue()));
+                          }
                         }
-                        // A restore has kept the invoice, which has the events of its own time.
-                        PastPoint creation = PastPoint.ofVersion(events.getVersion());
-                        return readInvoice(history, org, creation, id, meter)
-                            .thenApply(past -> PastStates.withValue(state, past.requireValue()));
+                        return CompletableFuture.completedFuture(
+                            PastStates.withValue(state, new InvoiceEvents(candidates, inferred)));
                       });
             });
   }
 
   private static Candidates listCandidates(StateView view, String id, @Nullable String meter) {
     Invoice target = Invoices.GET.execute(view, id);
-    Map<String, UsageSum> sums = new HashMap<>(Invoices.getUsageSums(target));
+    Map<String, UsageSum> sums = new TreeMap<>(Invoices.getUsageSums(target));
     sums.keySet().removeIf(name -> meter != null && !meter.equals(name));
-    List<Invoice> invoices = new ArrayList<>();
-    if (!sums.isEmpty()) {
-      long fromMillis = findStartMillis(sums);
-      PastStates.forEachUsageInvoice(
-          view,
-          invoice -> {
-            if (invoice.getNumber() < target.getNumber()
-                && invoice.getUsageBeforeMillis() > fromMillis) {
-              invoices.add(invoice);
-            }
-          });
-      invoices.add(target);
+    var candidates =
+        new Candidates(
+            ScanContext.ofView(view),
+            view.get(EntryNames.UNDONE_PERIODS) != null,
+            target.getNumber(),
+            sums,
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
+    if (sums.isEmpty()) {
+      return candidates;
     }
-    return new Candidates(ScanContext.ofView(view), sums, invoices);
+    long fromMillis = findStartMillis(sums);
+    Map<Long, List<UsageMove>> movesByNumber = new HashMap<>();
+    PastStates.forEachValue(
+        view,
+        EntryNames.USAGE_MOVE_PREFIX,
+        UsageMoves.CODEC,
+        move ->
+            movesByNumber
+                .computeIfAbsent(move.getInvoiceNumber(), unused -> new ArrayList<>())
+                .add(move));
+    // Invoices that were recreated with their numbers may be in any order.
+    long lastVersion =
+        movesByNumber.getOrDefault(target.getNumber(), List.of()).stream()
+            .filter(move -> move.getKind() == UsageMove.Kind.KIND_CREATION)
+            .mapToLong(UsageMove::getVersion)
+            .findAny()
+            .orElse(0);
+    PastStates.forEachUsageInvoice(
+        view,
+        invoice -> {
+          List<UsageMove> moves = movesByNumber.getOrDefault(invoice.getNumber(), List.of());
+          if (invoice.getUsageBeforeMillis() > fromMillis
+              && (invoice.getNumber() <= target.getNumber()
+                  || (!moves.isEmpty() && moves.get(0).getVersion() <= lastVersion))) {
+            addCandidate(candidates, invoice, moves);
+          }
+        });
+    return candidates;
+  }
+
+  private static void addCandidate(Candidates candidates, Invoice invoice, List<UsageMove> moves) {
+    Set<UsageMove.Kind> kinds = new HashSet<>();
+    for (UsageMove move : moves) {
+      candidates.steps.add(BillingStep.ofMove(move, invoice));
+      kinds.add(move.getKind());
+    }
+    if (!kinds.contains(UsageMove.Kind.KIND_CREATION)
+        && (invoice.getNumber() == candidates.targetNumber
+            || !kinds.contains(UsageMove.Kind.KIND_RESTORE))) {
+      candidates.unrecorded.add(invoice);
+    }
+    if (invoice.getIsUsageReturned() && !kinds.contains(UsageMove.Kind.KIND_VOID)) {
+      candidates.unrecordedVoids.add(invoice);
+    }
+  }
+
+  private static boolean isCreation(BillingStep step, long invoiceNumber) {
+    return step.getInvoiceNumber() == invoiceNumber
+        && step.move().getKind() == UsageMove.Kind.KIND_CREATION;
   }
 
   private static long findStartMillis(Map<String, UsageSum> sums) {
     return sums.values().stream().mapToLong(UsageSum::fromMillis).min().orElse(0);
   }
 
-  private static CompletableFuture<List<BillingStep>> readSteps(
-      HistoryReader history, String org, List<Invoice> invoices) {
-    List<CompletableFuture<BillingStep>> reads =
-        invoices.stream().map(invoice -> BillingStep.readStep(history, org, invoice)).toList();
+  private static CompletableFuture<List<InferredCreation>> readCreations(
+      HistoryReader history, String org, Candidates candidates) {
+    List<CompletableFuture<InferredCreation>> reads =
+        candidates.unrecorded.stream()
+            .map(
+                invoice ->
+                    InferredCreation.readCreation(history, org, invoice, candidates.sums.keySet()))
+            .toList();
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             unused ->
                 reads.stream()
                     .map(CompletableFuture::join)
-                    .sorted(Comparator.comparingLong(step -> step.version))
+                    .sorted(Comparator.comparingLong(creation -> creation.version))
                     .toList());
   }
 
-  private Set<BillingStep> findSources(String meter) {
-    BillingStep last = steps.get(steps.size() - 1);
-    Set<BillingStep> sources = new HashSet<>(Set.of(last));
-    List<UsageSum> takenSums = new ArrayList<>(last.getTakenSums(meter));
-    for (int index = steps.size() - 2; index >= 0; index--) {
-      BillingStep step = steps.get(index);
-      UsageSum line = step.sums.get(meter);
-      for (int sumIndex = 0;
-          step.isUsageReturned && line != null && sumIndex < takenSums.size();
-          sumIndex++) {
-        if (takenSums.get(sumIndex).hasSameValues(line)) {
-          takenSums.remove(sumIndex);
-          takenSums.addAll(step.getTakenSums(meter));
-          sources.add(step);
+  /**
+   * Places a void without a move just before the creation whose record has taken its line, or else
+   * after all creations without a move.
+   */
+  private static void addInferredVoid(
+      String meter,
+      Invoice voided,
+      List<Invoice> unrecordedVoids,
+      List<InferredCreation> inferred,
+      List<BillingStep> steps) {
+    UsageSum line = Invoices.getUsageSums(voided).get(meter);
+    long createdVersion =
+        steps.stream()
+            .filter(step -> step.getInvoiceNumber() == voided.getNumber())
+            .mapToLong(BillingStep::getVersion)
+            .max()
+            .orElseThrow();
+    if (line == null) {
+      return;
+    }
+    UsageMove.Builder move =
+        UsageMove.newBuilder()
+            .setKind(UsageMove.Kind.KIND_VOID)
+            .setInvoiceNumber(voided.getNumber())
+            .setVersion(createdVersion)
+            .setSequenceNumber(Long.MAX_VALUE);
+    for (InferredCreation creation : inferred) {
+      if (creation.version > createdVersion) {
+        move.setVersion(creation.version);
+        long takenCount =
+            creation.listTakenSums(meter).stream().filter(line::hasSameValues).count();
+        if (takenCount > 0) {
+          checkUnambiguous(meter, line, creation, takenCount, unrecordedVoids, inferred);
+          move.setSequenceNumber(0);
           break;
         }
       }
     }
-    return sources;
+    steps.add(BillingStep.ofMove(move.build(), voided));
   }
 
-  /** Returns the version that created the invoice, or 0 if no line is selected. */
+  /** Rejects the read unless {@code taker} took every remaining voided line with these values. */
+  private static void checkUnambiguous(
+      String meter,
+      UsageSum line,
+      InferredCreation taker,
+      long takenCount,
+      List<Invoice> unrecordedVoids,
+      List<InferredCreation> inferred) {
+    long remainingCount = 0;
+    for (InferredCreation earlier : inferred.subList(0, inferred.indexOf(taker))) {
+      UsageSum other = Invoices.getUsageSums(earlier.invoice).get(meter);
+      if (other != null && line.hasSameValues(other) && unrecordedVoids.contains(earlier.invoice)) {
+        remainingCount++;
+      }
+      remainingCount -= earlier.listTakenSums(meter).stream().filter(line::hasSameValues).count();
+    }
+    if (remainingCount != takenCount) {
+      throw InferredCreation.newRefusal(
+          taker.invoice, "its record does not show which of several equal lines it has billed");
+    }
+  }
+
   long getVersion() {
-    return steps.isEmpty() ? 0 : steps.get(steps.size() - 1).version;
+    return version;
   }
 
   /** Returns a time that no event of the lines precedes. */
@@ -143,24 +283,29 @@ final class InvoiceEvents {
     return Instant.ofEpochMilli(findStartMillis(sums));
   }
 
-  /** Returns the net quantity of the events, or null if a restore may have adjusted a line. */
-  @Nullable BigDecimal findQuantity() {
-    return steps.stream().anyMatch(step -> context.undone().containsVersion(step.version))
-        ? null
-        : sums.values().stream().map(UsageSum::quantity).reduce(BigDecimal.ZERO, BigDecimal::add);
+  /** Returns the net quantity of the events and adjustments. */
+  BigDecimal getQuantity() {
+    return sums.values().stream().map(UsageSum::quantity).reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
-  boolean containsEvent(RecordedEvent recorded) {
-    String meter = recorded.event().meter();
-    UsageSum sum = sums.get(meter);
-    if (sum == null || recorded.event().timestamp().toEpochMilli() < sum.fromMillis()) {
-      return false;
+  /** Returns the usage of {@code change} that is on the lines. */
+  List<RecordedEvent> listEvents(Change change) {
+    List<RecordedEvent> adjustments = adjustmentsByVersion.get(change.getVersion());
+    if (adjustments != null) {
+      return adjustments;
     }
-    for (BillingStep step : steps) {
-      if (step.coversEvent(recorded)) {
-        return requireNonNull(sourcesByMeter.get(meter)).contains(step);
+    List<RecordedEvent> events = new ArrayList<>(1);
+    for (RecordedEvent recorded : context.listEvents(change)) {
+      LineSources sources = sourcesByMeter.get(recorded.event().meter());
+      if (sources != null
+          && sources.containsEvent(
+              recorded,
+              mayHaveResentUsage
+                  ? UsageChanges.findBillingTime(change, recorded.event().meter())
+                  : OptionalLong.empty())) {
+        events.add(recorded);
       }
     }
-    return false;
+    return events;
   }
 }

@@ -47,6 +47,9 @@ public final class PastStates {
       String lastName = EntryNames.ofInvoice(view.getLong(EntryNames.LAST_INVOICE_NUMBER));
       return name.compareTo(lastName) > 0;
     }
+    if (name.startsWith(EntryNames.USAGE_MOVE_PREFIX)) {
+      return name.compareTo(EntryNames.ofUsageMove(view.getVersion() + 1, 0, 0)) >= 0;
+    }
     return UnbilledSlots.isUnusedDayEntry(view, name);
   }
 
@@ -82,15 +85,26 @@ public final class PastStates {
 
   /** Passes on the invoices that bill usage, oldest first, in bounded memory. */
   static void forEachUsageInvoice(StateView view, Consumer<Invoice> consumer) {
-    NameRange range = NameRange.ofPrefix(EntryNames.INVOICE_PREFIX);
+    forEachValue(
+        view,
+        EntryNames.INVOICE_PREFIX,
+        Codecs.INVOICE,
+        invoice -> {
+          if (invoice.hasUsageBeforeMillis()) {
+            consumer.accept(invoice);
+          }
+        });
+  }
+
+  /** Passes on the values of the entries with {@code prefix}, in bounded memory. */
+  static <T> void forEachValue(
+      StateView view, String prefix, Codec<T> codec, Consumer<T> consumer) {
+    NameRange range = NameRange.ofPrefix(prefix);
     List<Entry> chunk;
     do {
       chunk = view.scan(range, INVOICE_CHUNK_LENGTH);
       for (Entry entry : chunk) {
-        Invoice invoice = Codecs.INVOICE.decode(entry.value());
-        if (invoice.hasUsageBeforeMillis()) {
-          consumer.accept(invoice);
-        }
+        consumer.accept(codec.decode(entry.value()));
         range = range.after(entry.name());
       }
     } while (chunk.size() == INVOICE_CHUNK_LENGTH);

@@ -8,6 +8,7 @@ import io.orgledger.api.EntryChange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.entry.Transactions;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.storage.EntryNames;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the events in change records. */
@@ -31,6 +33,10 @@ public final class RecordedEvents {
    * slack for clocks, and for the application commands of earlier releases.
    */
   static final Duration MAX_TIMESTAMP_LEAD = Duration.ofHours(2);
+
+  /** These can change all meters, but add no usage other than that of {@link #findEvent}. */
+  private static final Set<String> BILLING_COMMANDS =
+      Set.of(Jobs.FIRE.getName(), Invoices.CREATE.getName(), Invoices.RECREATE.getName());
 
   private RecordedEvents() {}
 
@@ -49,6 +55,10 @@ public final class RecordedEvents {
     }
     List<EntryChange> entries = change.listEntries();
     Difference difference = Difference.ofEntries(entries);
+    if (!difference.invoices().isEmpty()) {
+      // An invoice run adds no usage, and a large one lacks old values.
+      return null;
+    }
     for (var meter : difference.meters()) {
       byte[] oldValue = findOldMeter(entries, meter.name());
       BigDecimal quantity =
@@ -73,7 +83,9 @@ public final class RecordedEvents {
    */
   static List<RecordedEvent> listEvents(Change change) {
     RecordedEvent event = findEvent(change);
-    if (event != null || change.findUndoneVersions() != null) {
+    if (event != null
+        || change.findUndoneVersions() != null
+        || BILLING_COMMANDS.contains(change.getCommandName())) {
       return event == null ? List.of() : List.of(event);
     }
     List<RecordedEvent> events = new ArrayList<>();

@@ -227,7 +227,7 @@ public record Restoration(
     }
     var jobs = new JobRestores(transaction, changes);
     difference.jobs().forEach(job -> jobs.addJob(job.name(), job.before(), job.after()));
-    selectInvoices(difference).keepInvoices(transaction, jobs);
+    selectInvoices(difference).keepInvoices(transaction, changes, jobs);
     if (!difference.jobs().isEmpty()) {
       transaction.setPaused(true);
     }

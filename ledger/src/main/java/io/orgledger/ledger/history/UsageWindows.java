@@ -1,18 +1,27 @@
 package io.orgledger.ledger.history;
 
+import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 import static io.orgledger.ledger.value.Timestamps.QUARTER_HOUR_MILLIS;
+import static java.util.Objects.requireNonNull;
 
+import io.orgledger.api.Change;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Entry;
+import io.orgledger.api.EntryChange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.HistoryReader;
+import io.orgledger.api.NameRange;
 import io.orgledger.api.PastPoint;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StateView;
 import io.orgledger.ledger.invoice.Invoices;
+import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.UnbilledSlots;
 import io.orgledger.ledger.usage.Usage;
+import io.orgledger.ledger.usage.UsageChanges;
 import io.orgledger.ledger.usage.UsageEvent;
+import io.orgledger.ledger.value.InvalidInputException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -37,6 +46,12 @@ public final class UsageWindows {
 
   private final Request request;
   private final NavigableMap<Instant, Window> windowsByStart = new TreeMap<>();
+
+  /**
+   * The selected meters without a scanned record, with the times of their latest unbilled usage.
+   */
+  private final Map<String, Long> unscannedMeters = new HashMap<>();
+
   private @Nullable Window lastWindow;
   private int sumCount;
 
@@ -47,7 +62,8 @@ public final class UsageWindows {
   public record Window(Instant start, Instant end, SortedMap<String, BigDecimal> quantities) {}
 
   /** {@code windows} is null if the state does not suffice. */
-  private record State(ScanContext context, @Nullable List<Window> windows) {}
+  private record State(
+      ScanContext context, @Nullable List<Window> windows, Map<String, Long> latestMillisByMeter) {}
 
   private UsageWindows(Request request) {
     this.request = request;
@@ -60,18 +76,21 @@ public final class UsageWindows {
   public static CompletableFuture<QueryResult<List<Window>>> readWindows(
       HistoryReader history, String org, PastPoint point, Request request) {
     return PastStates.readState(
-            history,
-            org,
-            point,
-            view -> new State(ScanContext.ofView(view), new UsageWindows(request).sumSlots(view)))
+            history, org, point, view -> new UsageWindows(request).readState(view))
         .thenCompose(
             result -> {
               State state = result.requireValue();
               return (state.windows != null
                       ? CompletableFuture.completedFuture(state.windows)
-                      : new UsageWindows(request).sumEvents(history, org, state.context))
+                      : new UsageWindows(request).sumEvents(history, org, state))
                   .thenApply(windows -> PastStates.withValue(result, windows));
             });
+  }
+
+  private State readState(StateView view) {
+    List<Window> windows = sumSlots(view);
+    return new State(
+        ScanContext.ofView(view), windows, windows == null ? readLatestTimes(view) : Map.of());
   }
 
   private @Nullable List<Window> sumSlots(StateView view) {
@@ -125,13 +144,17 @@ public final class UsageWindows {
   }
 
   private CompletableFuture<List<Window>> sumEvents(
-      HistoryReader history, String org, ScanContext context) {
+      HistoryReader history, String org, State state) {
+    ScanContext context = state.context;
+    unscannedMeters.putAll(state.latestMillisByMeter);
     return history
         .scanChanges(
             org,
             context.getRange(request.filter.from()),
             change -> {
-              for (RecordedEvent recorded : context.listEvents(change)) {
+              List<RecordedEvent> events = context.listEvents(change);
+              checkEarlierUsage(change, events);
+              for (RecordedEvent recorded : events) {
                 UsageEvent event = recorded.event();
                 if (request.filter.matchesEvent(event)) {
                   addUsage(event.meter(), event.timestamp(), event.quantity());
@@ -139,7 +162,57 @@ public final class UsageWindows {
               }
               return true;
             })
-        .thenApply(position -> List.copyOf(windowsByStart.values()));
+        .thenApply(
+            position -> {
+              unscannedMeters.forEach(this::checkEarlierUsage);
+              return List.copyOf(windowsByStart.values());
+            });
+  }
+
+  /** The first record of each meter has its state before the scan. */
+  private void checkEarlierUsage(Change change, List<RecordedEvent> events) {
+    if (unscannedMeters.isEmpty()
+        || (!events.isEmpty()
+            && change.getCommandName().equals(Usage.RECORD.getName())
+            && !unscannedMeters.containsKey(events.get(0).event().meter()))) {
+      return;
+    }
+    String prefix = NAMESPACE.qualifyName(EntryNames.METER_PREFIX);
+    for (EntryChange entry : change.listEntries()) {
+      if (entry.name().startsWith(prefix)) {
+        String meter = entry.name().substring(prefix.length());
+        byte[] oldValue = entry.oldValue();
+        if (unscannedMeters.remove(meter) != null
+            && (oldValue != null || !entry.isOldValueKnown())) {
+          checkEarlierUsage(
+              meter, oldValue == null ? Long.MAX_VALUE : UsageChanges.findLatestMillis(oldValue));
+        }
+      }
+    }
+  }
+
+  /** Only an import can date usage so far after its write that the scan starts too late for it. */
+  private void checkEarlierUsage(String meter, long latestMillis) {
+    if (latestMillis >= requireNonNull(request.filter.from()).toEpochMilli()) {
+      throw new RejectedException(
+          ErrorCodes.HISTORY_UNAVAILABLE,
+          "the range may have imported usage of %s, which has no record"
+              .formatted(InvalidInputException.quoteText(meter)));
+    }
+  }
+
+  private Map<String, Long> readLatestTimes(StateView view) {
+    Map<String, Long> latestMillisByMeter = new HashMap<>();
+    if (request.filter.from() != null) {
+      for (Entry entry :
+          view.scan(NameRange.ofPrefix(EntryNames.METER_PREFIX), Usage.MAX_METER_COUNT)) {
+        String meter = entry.name().substring(EntryNames.METER_PREFIX.length());
+        if (request.filter.meter() == null || request.filter.meter().equals(meter)) {
+          latestMillisByMeter.put(meter, UsageChanges.findLatestMillis(entry.value()));
+        }
+      }
+    }
+    return latestMillisByMeter;
   }
 
   private void addUsage(String meter, Instant time, BigDecimal quantity) {

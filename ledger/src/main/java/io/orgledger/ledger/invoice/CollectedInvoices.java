@@ -1,12 +1,14 @@
 package io.orgledger.ledger.invoice;
 
 import io.orgledger.api.Codec;
+import io.orgledger.api.EntryChange;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.job.JobRestores;
 import io.orgledger.ledger.job.RunInvoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
+import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.RestoredUsage;
 import io.orgledger.ledger.value.InvalidInputException;
@@ -40,11 +42,6 @@ public final class CollectedInvoices {
       return hasNewStatus(Status.STATUS_PAID)
           || !selectCollection(current)
               .equals(selectCollection(past == null ? Invoice.getDefaultInstance() : past));
-    }
-
-    /** Returns the number of the newest invoice at the void; without a record, the earliest one. */
-    long getNumberAtVoid() {
-      return Math.max(current.getNumber(), current.getLastNumberAtVoid());
     }
   }
 
@@ -96,7 +93,7 @@ public final class CollectedInvoices {
   }
 
   /** Stores the kept invoices again in the restored state, with their runs and their usage. */
-  public void keepInvoices(Transaction transaction, JobRestores jobs) {
+  public void keepInvoices(Transaction transaction, List<EntryChange> entries, JobRestores jobs) {
     List<Invoice> inserted = new ArrayList<>();
     List<Invoice> updated = new ArrayList<>();
     List<Invoice> removed = new ArrayList<>();
@@ -111,7 +108,10 @@ public final class CollectedInvoices {
       }
     }
     jobs.storeRecords(inserted, updated, removed);
-    billUsage(transaction);
+    var periods = new RemovedPeriods(transaction, entries);
+    removed.addAll(periods.listEarlierRemoved());
+    periods.storePeriods(inserted, removed);
+    billUsage(transaction, removed);
   }
 
   private static void storeInvoice(Transaction transaction, Change change) {
@@ -136,23 +136,35 @@ public final class CollectedInvoices {
     return InvoiceStore.putInvoice(transaction, invoice.toBuilder());
   }
 
-  private void billUsage(Transaction transaction) {
+  private void billUsage(Transaction transaction, List<Invoice> removed) {
     var usage = new RestoredUsage(transaction);
     List<Step> steps = new ArrayList<>();
+    for (Invoice invoice : removed) {
+      if (invoice.hasUsageBeforeMillis()) {
+        var lines = Invoices.getUsageSums(invoice);
+        steps.add(
+            new Step(
+                invoice.getNumber(),
+                false,
+                () -> usage.reserveLines(lines, invoice.getUsageBeforeMillis())));
+      }
+    }
     for (Change change : changes) {
       Invoice current = change.current;
       var lines = Invoices.getUsageSums(current);
       boolean wasReturned = change.past != null && change.past.getIsUsageReturned();
-      if (!isKept(change)) {
-        if (change.past == null) {
-          steps.add(new Step(current.getNumber(), false, () -> usage.reserveLines(lines)));
-        }
-      } else {
+      if (isKept(change)) {
         if (change.past == null || (wasReturned && !current.getIsUsageReturned())) {
-          steps.add(new Step(current.getNumber(), false, () -> usage.takeLines(lines)));
+          Runnable take =
+              () ->
+                  UsageMoves.recordMove(
+                      transaction, current, UsageMove.Kind.KIND_RESTORE, usage.takeLines(lines));
+          steps.add(new Step(current.getNumber(), false, take));
         }
         if (!wasReturned && current.getIsUsageReturned()) {
-          steps.add(new Step(change.getNumberAtVoid(), true, () -> usage.returnLines(lines)));
+          steps.add(
+              new Step(UsageMoves.getNumberAtVoid(current), true, () -> usage.returnLines(lines)));
+          UsageMoves.recordMove(transaction, current, UsageMove.Kind.KIND_VOID, List.of());
         }
       }
     }

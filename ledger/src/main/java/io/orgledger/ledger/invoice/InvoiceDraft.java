@@ -109,11 +109,13 @@ public final class InvoiceDraft {
     return lines.stream().mapToLong(InvoiceLine::getAmount).sum();
   }
 
-  /** Returns the invoice without a number, and marks the usage on its lines as billed. */
-  static Invoice.Builder buildInvoice(Transaction transaction, InvoiceRequest request) {
+  /** Returns the invoice, and marks the usage on its lines as billed. */
+  static Invoice.Builder buildInvoice(
+      Transaction transaction, InvoiceRequest request, long number) {
     Invoice.Builder invoice =
         Invoice.newBuilder()
             .setId(request.getId())
+            .setNumber(number)
             .setCurrency(request.getCurrency())
             .addAllLines(request.getLinesList())
             .setMetadataJson(request.getMetadataJson())
@@ -129,7 +131,7 @@ public final class InvoiceDraft {
     invoice.setTotal(Decimals.toAmount("the total", total));
     Rejections.checkLimit(
         "an invoice",
-        invoice.clone().clearUnpricedMeters().build().getSerializedSize(),
+        invoice.clone().clearNumber().clearUnpricedMeters().build().getSerializedSize(),
         MAX_INVOICE_BYTES,
         "bytes");
     return invoice;

@@ -19,8 +19,7 @@ public final class InvoiceIssuer {
       Transaction transaction, InvoiceRequest request, String periodId, long number) {
     transaction.put(EntryNames.ofInvoiceId(request.getId()), Codec.LONG, number);
     Invoice.Builder invoice =
-        InvoiceDraft.buildInvoice(transaction, request)
-            .setNumber(number)
+        InvoiceDraft.buildInvoice(transaction, request, number)
             .setRequiresAmount(transaction.isRestored());
     if (!periodId.equals(request.getId())) {
       invoice.setPeriodId(periodId);

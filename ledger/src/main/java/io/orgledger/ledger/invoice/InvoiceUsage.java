@@ -5,6 +5,7 @@ import io.orgledger.ledger.proto.DeferredUsage;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceOrBuilder;
+import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.usage.UnbilledUsage;
 import io.orgledger.ledger.usage.UsageSum;
 import io.orgledger.ledger.value.Decimals;
@@ -13,6 +14,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -43,6 +45,7 @@ final class InvoiceUsage {
         .setUsageBeforeMillis(beforeMillis)
         .setUsageLineCount(usage.sums().size())
         .addAllUnpricedMeters(usage.unpricedMeters());
+    UsageMoves.recordMove(transaction, invoice, UsageMove.Kind.KIND_CREATION, usage.eventRanges());
     usage
         .deferredFromMillis()
         .forEach(
@@ -61,6 +64,7 @@ final class InvoiceUsage {
     if (invoice.hasUsageBeforeMillis()) {
       UnbilledUsage.returnUsage(transaction, getUsageSums(invoice));
       invoice.setIsUsageReturned(true);
+      UsageMoves.recordMove(transaction, invoice, UsageMove.Kind.KIND_VOID, List.of());
     }
   }
 

@@ -177,8 +177,7 @@ public final class Invoices {
           transaction.put(EntryNames.LAST_INVOICE_NUMBER, Codec.LONG, lastNumber);
           return putInvoice(
               transaction,
-              InvoiceDraft.buildInvoice(transaction, request)
-                  .setNumber(number)
+              InvoiceDraft.buildInvoice(transaction, request, number)
                   .setStatus(status)
                   .setCreatedAtMillis(createdAtMillis));
         });
@@ -243,15 +242,19 @@ public final class Invoices {
   }
 
   private static Invoice voidInvoice(Transaction transaction, Invoice.Builder invoice) {
-    InvoiceUsage.returnLines(transaction, invoice);
-    return writeOffInvoice(transaction, invoice);
+    InvoiceUsage.returnLines(transaction, markVoid(transaction, invoice));
+    return putInvoice(transaction, invoice);
   }
 
   private static Invoice writeOffInvoice(Transaction transaction, Invoice.Builder invoice) {
+    return putInvoice(transaction, markVoid(transaction, invoice));
+  }
+
+  private static Invoice.Builder markVoid(Transaction transaction, Invoice.Builder invoice) {
     if (transaction.getFeatureLevel() >= VOID_ORDER_FEATURE_LEVEL) {
       invoice.setLastNumberAtVoid(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
     }
-    return putInvoice(transaction, invoice.setStatus(Status.STATUS_VOID));
+    return invoice.setStatus(Status.STATUS_VOID);
   }
 
   private static Invoice createInvoice(Transaction transaction, InvoiceRequest request) {

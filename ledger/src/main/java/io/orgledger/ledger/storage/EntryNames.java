@@ -48,6 +48,15 @@ public final class EntryNames {
   /** Followed by the application's own name. The value is an ApplicationEntry without the name. */
   public static final String APPLICATION_PREFIX = "e";
 
+  /** See {@link #ofUsageMove}. */
+  public static final String USAGE_MOVE_PREFIX = "ow";
+
+  /** The value is an {@code UndonePeriods}. */
+  public static final String UNDONE_PERIODS = "ox";
+
+  /** See {@link #ofRemovedInvoice}. */
+  public static final String REMOVED_INVOICE_PREFIX = "oy";
+
   /** See {@link #ofFormat1History}. */
   public static final String FORMAT_1_HISTORY_PREFIX = "q";
 
@@ -120,6 +129,21 @@ public final class EntryNames {
 
   public static String ofInvoice(long number) {
     return INVOICE_PREFIX + HEX.toHexDigits(number);
+  }
+
+  /** Names a {@code UsageMove}. */
+  public static String ofUsageMove(long version, long invoiceNumber, int kind) {
+    return USAGE_MOVE_PREFIX + HEX.toHexDigits(version) + HEX.toHexDigits(invoiceNumber) + kind;
+  }
+
+  /** Names an invoice that a restore has removed before a kept one. */
+  public static String ofRemovedInvoice(long number) {
+    return REMOVED_INVOICE_PREFIX + HEX.toHexDigits(number);
+  }
+
+  /** Returns the number in a name from {@link #ofInvoice}. */
+  public static long parseInvoiceNumber(String name) {
+    return HexFormat.fromHexDigitsToLong(name, INVOICE_PREFIX.length(), name.length());
   }
 
   /** Names a counter that holds the number of the invoice {@code id}. */

@@ -70,6 +70,11 @@ final class MeterEntry {
     return slots.size() > SLOT_COUNT ? slots.remove(0) : null;
   }
 
+  /** Adds unbilled usage that is in the {@link ReturnedUsage}. */
+  void addTotal(BigDecimal quantity) {
+    total = total.add(quantity);
+  }
+
   /** Adds the slots to {@code split}, and records that all its billable usage is on an invoice. */
   void markBilled(UsageSplit split) {
     slots.replaceAll(slot -> split.addSlot(slot) ? slot.toEmpty() : slot);

@@ -3,6 +3,7 @@ package io.orgledger.ledger.usage;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.Timestamps;
 import java.math.BigDecimal;
@@ -31,6 +32,9 @@ public final class RestoredUsage {
   /** The sums that end up unbilled. No later line may take them, so they are stored last. */
   private final Map<String, List<UsageSum>> unbilledSumsByMeter = new LinkedHashMap<>();
 
+  /** The latest end of a removed invoice's period. Its repetition must take no difference. */
+  private long removedBeforeMillis = Long.MIN_VALUE;
+
   public RestoredUsage(Transaction transaction) {
     this.transaction = transaction;
     returned = new ReturnedUsage(transaction);
@@ -38,7 +42,8 @@ public final class RestoredUsage {
   }
 
   /** Leaves the usage on the {@code lines} of a removed invoice unbilled. */
-  public void reserveLines(Map<String, UsageSum> lines) {
+  public void reserveLines(Map<String, UsageSum> lines, long beforeMillis) {
+    removedBeforeMillis = Math.max(removedBeforeMillis, beforeMillis);
     lines.forEach(
         (meter, line) -> {
           reservedMillisByMeter.merge(meter, line.latestMillis() + 1, Math::max);
@@ -54,21 +59,35 @@ public final class RestoredUsage {
   /**
    * Bills exactly {@code lines}, whose restored usage may differ from them. The difference stays
    * unbilled. For undone events it is negative, so they are billed once if they are sent again, and
-   * credited if they are not.
+   * credited if they are not. Returns what each line has taken.
    */
-  public void takeLines(Map<String, UsageSum> lines) {
+  public List<UsageMove.Meter> takeLines(Map<String, UsageSum> lines) {
     prefetchMeters(lines);
+    List<UsageMove.Meter> moves = new ArrayList<>();
     lines.forEach(
         (meter, line) -> {
-          BigDecimal difference = takeStoredSums(meter, line).subtract(line.quantity());
+          long startMillis =
+              Math.max(
+                  line.fromMillis(), reservedMillisByMeter.getOrDefault(meter, Long.MIN_VALUE));
+          UsageSplit split = takeStoredSums(meter, startMillis, line.latestMillis() + 1);
+          BigDecimal difference = split.getBillable().quantity().subtract(line.quantity());
           for (UsageSum sum : takeVoidedSums(meter, line)) {
             difference = difference.add(sum.quantity());
           }
+          long differenceMillis = Math.max(line.latestMillis(), removedBeforeMillis);
           if (difference.signum() != 0) {
             getSums(unbilledSumsByMeter, meter)
-                .add(new UsageSum(difference, line.fromMillis(), line.latestMillis()));
+                .add(new UsageSum(difference, line.fromMillis(), differenceMillis));
           }
+          moves.add(
+              split
+                  .describeEvents(meter)
+                  .setSumsStartMillis(startMillis)
+                  .setDifferenceMillis(differenceMillis)
+                  .setDifference(difference.toPlainString())
+                  .build());
         });
+    return moves;
   }
 
   /** Stores what remains unbilled. Call it once, after the last lines. */
@@ -93,15 +112,12 @@ public final class RestoredUsage {
     transaction.prefetch(names);
   }
 
-  private BigDecimal takeStoredSums(String meter, UsageSum line) {
-    long endMillis = line.latestMillis() + 1;
-    long startMillis =
-        Math.max(line.fromMillis(), reservedMillisByMeter.getOrDefault(meter, Long.MIN_VALUE));
+  private UsageSplit takeStoredSums(String meter, long startMillis, long endMillis) {
     Usage.createMeterIfAbsent(transaction, meter);
-    if (startMillis >= endMillis) {
-      return BigDecimal.ZERO;
-    }
     var split = new UsageSplit(startMillis, endMillis);
+    if (startMillis >= endMillis) {
+      return split;
+    }
     if (hasFormat1History) {
       // That history is billed up to a time, so its earlier usage must leave it first.
       var history = new Format1History(transaction, meter);
@@ -118,7 +134,7 @@ public final class RestoredUsage {
     returned.removeBillable(meter, split);
     entry.markBilled(split);
     transaction.put(name, entry.encode());
-    return split.getBillable().quantity();
+    return split;
   }
 
   private List<UsageSum> takeVoidedSums(String meter, UsageSum line) {

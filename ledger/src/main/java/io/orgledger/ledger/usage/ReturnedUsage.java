@@ -47,25 +47,37 @@ final class ReturnedUsage {
 
   void addSum(String meter, UsageSum sum) {
     sumsByMeter.computeIfAbsent(meter, unused -> new ArrayList<>()).add(sum);
-    storeSums(meter);
+    storeSums(transaction, meter, getSums(meter));
   }
 
   /** Adds the meter's sums to {@code split}, and removes the billable ones. */
   void removeBillable(String meter, UsageSplit split) {
     List<UsageSum> sums = sumsByMeter.get(meter);
-    if (sums != null && sums.removeIf(split::addSum)) {
-      storeSums(meter);
+    if (sums != null && sums.removeIf(split::addReturnedSum)) {
+      storeSums(transaction, meter, getSums(meter));
     }
   }
 
-  private void storeSums(String meter) {
+  /** Adds {@code added} to the sum with its latest time, which is always billed with it. */
+  static void mergeSum(Transaction transaction, String meter, UsageSum added) {
+    List<UsageSum> sums = decodeSums(transaction.get(EntryNames.RETURNED_USAGE_PREFIX + meter));
+    int index = sums.stream().map(UsageSum::latestMillis).toList().indexOf(added.latestMillis());
+    if (index < 0) {
+      sums.add(added);
+    } else {
+      sums.set(index, sums.get(index).add(added));
+    }
+    storeSums(transaction, meter, sums);
+  }
+
+  private static void storeSums(Transaction transaction, String meter, List<UsageSum> sums) {
     String name = EntryNames.RETURNED_USAGE_PREFIX + meter;
-    if (getSums(meter).isEmpty()) {
+    if (sums.isEmpty()) {
       transaction.delete(name);
       return;
     }
     BinaryWriter writer = new BinaryWriter();
-    for (UsageSum sum : getSums(meter)) {
+    for (UsageSum sum : sums) {
       writer
           .writeDecimal(sum.quantity())
           .writeSigned(sum.fromMillis())

@@ -3,6 +3,7 @@ package io.orgledger.ledger.usage;
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
 import io.orgledger.api.Transaction;
+import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.storage.EntryNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,13 +18,19 @@ import java.util.Set;
  * @param deferredFromMillis for each priced meter whose last events of the period are summed with
  *     later ones and stay unbilled, the time from which they do
  * @param unpricedMeters the meters that have usage in the period and stay unbilled
+ * @param eventRanges the meters whose taken events do not end with an element of {@code sums}
  */
 public record UnbilledUsage(
-    Map<String, UsageSum> sums, Map<String, Long> deferredFromMillis, List<String> unpricedMeters) {
+    Map<String, UsageSum> sums,
+    Map<String, Long> deferredFromMillis,
+    List<String> unpricedMeters,
+    List<UsageMove.Meter> eventRanges) {
   /** Marks the usage of {@code pricedMeters} before {@code beforeMillis} as billed. */
   public static UnbilledUsage takeUsage(
       Transaction transaction, Set<String> pricedMeters, long beforeMillis) {
-    var usage = new UnbilledUsage(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+    var usage =
+        new UnbilledUsage(
+            new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
     Map<String, MeterEntry> meters = new LinkedHashMap<>();
     for (Entry stored :
         transaction.scan(NameRange.ofPrefix(EntryNames.METER_PREFIX), Usage.MAX_METER_COUNT)) {
@@ -50,7 +57,7 @@ public record UnbilledUsage(
         usage.addPricedMeter(meter, split);
       } else {
         history.readUnbilled(split);
-        returned.getSums(meter).forEach(split::addSum);
+        returned.getSums(meter).forEach(split::addReturnedSum);
         entry.getSlots().forEach(split::addSlot);
         if (split.hasDeferredUsage()
             || entry.getUnbilled().compareTo(split.getRemainder().quantity()) != 0) {
@@ -100,6 +107,12 @@ public record UnbilledUsage(
   private void addPricedMeter(String meter, UsageSplit split) {
     if (split.getBillable().quantity().signum() != 0) {
       sums.put(meter, split.getBillable());
+    }
+    UsageMove.Meter.Builder range = split.describeEvents(meter);
+    if (split.hasBillableSums()
+        && !(sums.containsKey(meter)
+            && range.getEventsEndMillis() == split.getBillable().latestMillis() + 1)) {
+      eventRanges.add(range.build());
     }
     if (split.hasDeferredUsage()) {
       deferredFromMillis.put(meter, split.getRemainder().fromMillis());

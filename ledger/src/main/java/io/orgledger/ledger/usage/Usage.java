@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Records and reads usage. The key of every operation is the organization. */
 public final class Usage {
@@ -106,9 +107,19 @@ public final class Usage {
       countNewMeter(transaction);
     }
     MeterEntry entry = stored == null ? new MeterEntry() : MeterEntry.decode(stored);
-    Slot overflow = entry.addUsage(Slot.ofEvent(event));
-    if (overflow != null) {
-      new MeterHistory(transaction, meter).addSlots(List.of(overflow), entry);
+    Slot slot = Slot.ofEvent(event);
+    OptionalLong billingMillis = ResentUsage.findBillingTime(transaction, event);
+    if (billingMillis.isPresent()) {
+      entry.addTotal(event.quantity());
+      ReturnedUsage.mergeSum(
+          transaction,
+          meter,
+          new UsageSum(event.quantity(), slot.toSum().fromMillis(), billingMillis.getAsLong()));
+    } else {
+      Slot overflow = entry.addUsage(slot);
+      if (overflow != null) {
+        new MeterHistory(transaction, meter).addSlots(List.of(overflow), entry);
+      }
     }
     transaction.put(name, entry.encode());
     return Empty.INSTANCE;

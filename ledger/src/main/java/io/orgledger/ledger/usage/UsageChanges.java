@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the usage in the change records of an organization. */
@@ -104,6 +105,36 @@ public final class UsageChanges {
 
   private static List<Slot> decodeSlots(byte @Nullable [] value) {
     return value == null ? List.of() : Slot.readSlots(new BinaryReader(value));
+  }
+
+  /** Returns the usage of voided invoices that is unbilled after the write of {@code entry}. */
+  public static List<UsageSum> listRemainingSums(EntryChange entry) {
+    return ReturnedUsage.decodeSums(entry.newValue());
+  }
+
+  /**
+   * Returns the time with which {@code change} has added its event of {@code meter} to the returned
+   * sums, as {@link ResentUsage} requires; nothing if that event is in a slot.
+   */
+  public static OptionalLong findBillingTime(Change change, String meter) {
+    String name = NAMESPACE.qualifyName(EntryNames.RETURNED_USAGE_PREFIX + meter);
+    for (EntryChange entry : change.listEntries()) {
+      if (entry.name().equals(name)) {
+        List<UsageSum> sums = listRemainingSums(entry);
+        ReturnedUsage.decodeSums(entry.oldValue()).forEach(sums::remove);
+        return sums.stream().mapToLong(UsageSum::latestMillis).findFirst();
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the latest unbilled time in the value of a meter's entry, or the lowest long. */
+  public static long findLatestMillis(byte[] meterValue) {
+    return MeterEntry.decode(meterValue).getSlots().stream()
+        .filter(slot -> !slot.isEmpty())
+        .mapToLong(slot -> slot.toSum().latestMillis())
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** Returns the usage of voided invoices that {@code entry} shows a write to have billed. */

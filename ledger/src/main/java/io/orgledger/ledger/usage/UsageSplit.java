@@ -1,5 +1,6 @@
 package io.orgledger.ledger.usage;
 
+import io.orgledger.ledger.proto.UsageMove;
 import java.math.BigDecimal;
 
 /** Divides the stored sums of one meter at the end of a billing period. */
@@ -9,6 +10,9 @@ final class UsageSplit {
 
   private UsageSum billable = new UsageSum(BigDecimal.ZERO, Long.MAX_VALUE, Long.MIN_VALUE);
   private UsageSum remainder = billable;
+
+  /** The billable usage without the returned sums. */
+  private UsageSum billableEvents = billable;
 
   UsageSplit(long beforeMillis) {
     this(Long.MIN_VALUE, beforeMillis);
@@ -33,6 +37,14 @@ final class UsageSplit {
 
   /** Adds {@code sum}, and returns whether it is billable. */
   boolean addSum(UsageSum sum) {
+    if (isBillable(sum)) {
+      billableEvents = billableEvents.add(sum);
+    }
+    return addReturnedSum(sum);
+  }
+
+  /** Like {@link #addSum}, for a sum of the {@link ReturnedUsage}. */
+  boolean addReturnedSum(UsageSum sum) {
     boolean isBillable = isBillable(sum);
     if (isBillable) {
       billable = billable.add(sum);
@@ -49,6 +61,21 @@ final class UsageSplit {
 
   UsageSum getBillable() {
     return billable;
+  }
+
+  /** Returns whether any sum is billable, even if their net quantity is zero. */
+  boolean hasBillableSums() {
+    return billable.fromMillis() <= billable.latestMillis();
+  }
+
+  /** Returns the range of the billable events, which is empty if only returned sums are. */
+  UsageMove.Meter.Builder describeEvents(String meter) {
+    UsageMove.Meter.Builder range = UsageMove.Meter.newBuilder().setName(meter);
+    return billableEvents.fromMillis() > billableEvents.latestMillis()
+        ? range
+        : range
+            .setEventsStartMillis(billableEvents.fromMillis())
+            .setEventsEndMillis(billableEvents.latestMillis() + 1);
   }
 
   UsageSum getRemainder() {

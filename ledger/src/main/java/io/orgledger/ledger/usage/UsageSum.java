@@ -10,7 +10,8 @@ import java.math.BigDecimal;
  * @param latestMillis the time of the latest one, or a later time if that is not known
  */
 public record UsageSum(BigDecimal quantity, long fromMillis, long latestMillis) {
-  UsageSum add(UsageSum other) {
+  /** Returns the sum of the events of both. */
+  public UsageSum add(UsageSum other) {
     return new UsageSum(
         quantity.add(other.quantity),
         Math.min(fromMillis, other.fromMillis),

@@ -29,7 +29,8 @@ public final class JsonTexts {
     return new InvalidInputException(field, "be one JSON value", text);
   }
 
-  private static boolean isOneValue(String text) {
+  /** Returns whether {@code text} is exactly one JSON value. */
+  public static boolean isOneValue(String text) {
     try (JsonParser parser = FACTORY.createParser(text)) {
       return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
     } catch (IOException malformed) {
