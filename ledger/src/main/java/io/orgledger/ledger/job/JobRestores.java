@@ -12,6 +12,7 @@ import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Job;
+import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.JobRestore;
 import io.orgledger.ledger.proto.WorkStatus;
 import io.orgledger.ledger.storage.Codecs;
@@ -63,9 +64,7 @@ public final class JobRestores {
       } else if (current != null
           && past != null
           && change.name().startsWith(jobPrefix)
-          && !Jobs.decodeJob(current)
-              .getDefinition()
-              .equals(Jobs.decodeJob(past).getDefinition())) {
+          && !decodeDefinition(current).equals(decodeDefinition(past))) {
         redefinedJobIds.add(change.name().substring(jobPrefix.length()));
       }
     }
@@ -82,6 +81,10 @@ public final class JobRestores {
         .addAllRemovedPeriodMillis(current.getRemovedPeriodMillisList())
         .setEndMillis(Math.max(current.getEndMillis(), past.getEndMillis()))
         .setRunCount(Math.max(current.getRunCount(), past.getRunCount()));
+  }
+
+  private static JobDefinition decodeDefinition(byte[] jobValue) {
+    return JobGuard.removeGuard(Codecs.JOB.decode(jobValue)).getDefinition();
   }
 
   /** Takes a job's states before and after the restore, which need no definition. */
