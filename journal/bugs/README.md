@@ -83,6 +83,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: http
 
+- [`explain` named other organizations](fixed/http/explain-names-other-keys.md)
 - [One Java event made pages of the feed malformed](fixed/http/malformed-properties-break-pages.md)
 - [The API token reached an admin-only version of a command](fixed/http/admin-only-version.md)
 - [An answer had later content than its version](fixed/http/answer-newer-than-version.md)
@@ -263,6 +264,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [`fsck` missed a deleted interval object or manifest](fixed/operations/fsck-misses-gap-in-archive.md)
 - [The manual's query changed identifiers, or failed](fixed/operations/unpaid-query-infers-types.md)
 - [A cursor of feature level 3 from after a lossy promotion was accepted](fixed/operations/level-3-cursor-passes-promotion.md)
 - [One saved write before a restore made it repeat invoice numbers](fixed/operations/write-before-restore-repeats-numbers.md)
@@ -409,6 +411,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: state
 
+- [The inputs in two kinds of records outlasted an erasure](fixed/state/record-inputs-outlast-erasure.md)
 - [A scan of the retained changes omitted those before a gap](fixed/state/scan-omits-records-before-gap.md)
 - [Readers of large changes refused each other](fixed/state/readers-of-large-changes-refuse-each-other.md)
 - [The feed accepted the cursor of another cluster, and a change export refused that of a predecessor](fixed/state/feed-accepts-foreign-cursor.md)
@@ -476,6 +479,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: time
 
+- [One wrong clock rejected a valid message for good](fixed/time/wrong-clock-rejects-message.md)
 - [Timers stopped on keys whose checkpoint was abandoned](fixed/time/abandoned-checkpoint-stops-timers.md)
 - [A past read omitted, and a restore undid, a write that a head had saved](fixed/time/carried-record-loses-its-time.md)
 - [A clock jump at the first upgraded start dropped live request ids](fixed/time/clock-jump-at-first-upgraded-start.md)

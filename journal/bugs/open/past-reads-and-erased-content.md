@@ -18,10 +18,7 @@ An import has no record.
 | The feed returns erased content | `PartitionRead` hides only the erasures that a manifest has | `ErasedContentScenarioTest` |
 | A promotion completes an erasure early | The head completes it, while the archive's erasure is skipped | `ErasedContentScenarioTest` |
 | A restored zonal bucket keeps content | `LogChecker` lists zonal buckets only for retired logs | `ErasedContentScenarioTest` |
-| A rejected restore's record has content | `SavedRejections` records the input | `ErasedRecordTest` |
-| A receiver's record has the sender's entry name | The credit's input is the whole request | `ErasedRecordTest` |
 | Soft delete keeps content | The retry of the refused deletion gets 404, which counts as deleted | `SoftDeletionTest`, without the start-up probe |
-| `explain` names other keys | `ObjectNames.findKey` lacks the markers under `paused/` and `due/` | `MarkerProblemTest` |
 | A receiver cannot be erased | `clearKey` writes every receipt again | `ReceiptErasureTest` |
 
 ## What other fixes have left

@@ -12,7 +12,6 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.RestorePlan;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.history.Restoration;
 import io.orgledger.ledger.proto.Transfer;
@@ -31,7 +30,6 @@ class ErasedRecordTest extends PastReadFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the records after the erasure")
   void recordsNoContentOfRestoreThatErasureOvertakes() {
     long targetVersion = putEntry(ORG, "profile", "\"" + MARKER + "\"");
     putEntry(ORG, "profile", "\"overwritten\"");
@@ -47,7 +45,6 @@ class ErasedRecordTest extends PastReadFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the records of the receiver")
   void recordsNoEntryNameOfSenderAtReceiver() {
     putEntry(ORG, MARKER, "10");
     putEntry("payee", "credit", "0");

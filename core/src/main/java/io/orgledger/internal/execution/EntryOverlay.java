@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The changes of one run on top of a key's state, which they leave untouched. */
 class EntryOverlay implements StoredEntries {
   private final KeyState state;
-  private final PagePins pins;
+  final PagePins pins;
 
   // At most one of these two is set. Most runs change one entry, which needs no map.
   private @Nullable Mutation singleMutation;

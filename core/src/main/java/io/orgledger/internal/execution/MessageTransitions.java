@@ -165,7 +165,7 @@ final class MessageTransitions {
 
   /** Returns the code of a final rejection, or null if the command is applied. */
   private static <I> @Nullable String runCommand(
-      Transaction transaction, MessageBinding<I> binding, StoredMessage message) {
+      StateTransaction transaction, MessageBinding<I> binding, StoredMessage message) {
     I input = binding.command().getInputCodec().decode(message.getInput().toByteArray());
     try {
       Object unused = binding.command().execute(transaction, input);
@@ -174,6 +174,17 @@ final class MessageTransitions {
       String code = Writes.truncateError(e.getCode());
       if (!ErrorCodes.isSavedRejection(code)) {
         throw e;
+      }
+      if (transaction.hasReadTime() && transaction.time.getWidthMillis() > 0) {
+        StateTransaction trial = transaction.restartAtLatestTime();
+        try {
+          if (runCommand(trial, binding, message) == null) {
+            throw new RejectedException(
+                ErrorCodes.UNAVAILABLE, "only one of the receiver's clocks rejects the message");
+          }
+        } finally {
+          trial.close();
+        }
       }
       return code;
     }

@@ -258,9 +258,7 @@ final class RequestRunner {
           e.getMessage());
     } catch (RejectedException e) {
       if (transaction.hasReadTime() && transaction.time.getWidthMillis() > 0) {
-        var latest = TimeInterval.ofInstant(transaction.time.latestMillis());
-        var trial = new StateTransaction(transaction.getKey(), state, pins, latest, cluster);
-        if (!runTrial(command, trial, request, pins).isRejected()) {
+        if (!runTrial(command, transaction.restartAtLatestTime(), request, pins).isRejected()) {
           return pins.hasMisses()
               ? Outcomes.PAGE_MISS
               : createSkewError(round, state, transaction.time);

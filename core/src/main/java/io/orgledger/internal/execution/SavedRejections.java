@@ -35,7 +35,10 @@ final class SavedRejections {
         new CapturedChange.Origin(
             request.getOperation(),
             request.getOperationVersion(),
-            request.getInput(),
+            // An erasure may have overtaken the plan, which has the erased values.
+            ErrorCodes.STALE_PLAN.equals(rejection.getCode())
+                ? ByteString.EMPTY
+                : request.getInput(),
             request,
             result,
             /* isRejected= */ true);

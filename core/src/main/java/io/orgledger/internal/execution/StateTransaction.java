@@ -451,6 +451,12 @@ class StateTransaction extends StateReader implements Transaction {
     return new StateTransaction(getKey(), state, pins, time, cluster);
   }
 
+  /** Returns an empty transaction whose time is the latest that this one's may be. */
+  final StateTransaction restartAtLatestTime() {
+    return new StateTransaction(
+        getKey(), state, overlay.pins, TimeInterval.ofInstant(time.latestMillis()), cluster);
+  }
+
   /**
    * Applies a command's changes, and saves {@code requests}. Everything that can miss a page or
    * reject comes before the calls that change the state.

@@ -53,7 +53,8 @@ final class Writes {
           new CapturedChange.Origin(
               command.getName(),
               command.getVersion(),
-              input,
+              // A message has its sender's content, which no erasure of that key would remove here.
+              command.isReserved() ? ByteString.EMPTY : input,
               request,
               requests.isEmpty() ? ByteString.EMPTY : requests.get(0).result(),
               /* isRejected= */ false);

@@ -3,6 +3,7 @@ package io.orgledger.internal.history;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.StoreClient;
 import java.util.HashMap;
 import java.util.List;
@@ -46,8 +47,14 @@ public final class ArchiveChecker {
                       intervals.isEmpty()
                           ? Long.MAX_VALUE
                           : IntervalListing.findLatestTime(intervals);
-                  new Scan(partition, maxTime, () -> findGarbage(partition, names, onDone), onDone)
-                      .readPage(PartitionCursor.OLDEST);
+                  Runnable onIntact =
+                      () ->
+                          IntervalListing.load(
+                              store,
+                              intervals,
+                              listing ->
+                                  checkManifest(partition, names, intervals, listing, onDone));
+                  new Scan(partition, maxTime, onIntact, onDone).readPage(PartitionCursor.OLDEST);
                 }));
   }
 
@@ -103,19 +110,31 @@ public final class ArchiveChecker {
     }
   }
 
-  /** {@code names} were listed before the manifest is read. */
-  private void findGarbage(int partition, List<String> names, Runnable onDone) {
+  /** Takes the listings in their order, all from before the manifest is read. */
+  private void checkManifest(
+      int partition,
+      List<String> names,
+      List<Interval> earlier,
+      IntervalListing listing,
+      Runnable onDone) {
     // The scan has reported damage, and a concurrent update leaves the garbage to the next check.
     var task = new ArchiveTask(scheduler, store, failure -> onDone.run());
     StoredManifest.ofAbsent(partition)
         .reload(
             task,
             stored -> {
-              String rollback = stored.findRollback(names);
-              if (rollback == null) {
+              String damage = stored.findRollback(names);
+              Interval afterGap =
+                  listing.findObjectAfterGap(earlier, stored.manifest().getEndTime());
+              if (damage == null && afterGap != null) {
+                damage =
+                    "it lacks the records before %s: it was deleted or rolled back, or an earlier object of that log was deleted"
+                        .formatted(HistoryNames.getIntervalName(afterGap));
+              }
+              if (damage == null) {
                 stored.findGarbage(task, names, garbage -> listener.onGarbage(garbage, onDone));
               } else {
-                listener.onDamage(HistoryNames.getManifestName(partition), rollback);
+                listener.onDamage(HistoryNames.getManifestName(partition), damage);
                 onDone.run();
               }
             });

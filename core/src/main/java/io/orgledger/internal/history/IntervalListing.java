@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,6 +133,32 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
               followChain(intervalsByLogId.getOrDefault(logId, List.of()), manifestTime));
     }
     return Math.max(closedTime, manifestTime);
+  }
+
+  /**
+   * Returns an object of {@code earlier} that follows records which neither this listing nor a
+   * manifest that ends at {@code manifestTime} has, or null. Its predecessors were all stored
+   * before this listing began.
+   */
+  @Nullable Interval findObjectAfterGap(List<Interval> earlier, long manifestTime) {
+    Set<Interval> confirmed = new HashSet<>(earlier);
+    Map<Long, Long> coveredTimesByLogId = new HashMap<>();
+    for (Interval interval :
+        listUsableObjects(manifestTime).stream()
+            .sorted(Comparator.comparingLong(Interval::getStartTime))
+            .toList()) {
+      long coveredTime = coveredTimesByLogId.getOrDefault(interval.getLogId(), manifestTime);
+      if (interval.getStartTime() <= coveredTime) {
+        coveredTimesByLogId.put(
+            interval.getLogId(),
+            interval.getKind() == Interval.Kind.KIND_END
+                ? Long.MAX_VALUE
+                : Math.max(coveredTime, interval.getEndTime()));
+      } else if (confirmed.contains(interval)) {
+        return interval;
+      }
+    }
+    return null;
   }
 
   /** A listing is not atomic, so an object counts only if all its predecessors are covered. */

@@ -116,10 +116,12 @@ public final class ObjectNames {
     }
   }
 
-  /** Returns the key of a head, page or creation marker, or null for any other name. */
+  /** Returns the key of a head, page or marker, or null for any other name. */
   static @Nullable String findKey(String name) {
-    if (name.startsWith(CREATION_MARKER_PREFIX)) {
-      return findKey(HEAD_PREFIX + name.substring(CREATION_MARKER_PREFIX.length()));
+    for (String prefix : List.of(CREATION_MARKER_PREFIX, PAUSE_MARKER_PREFIX, DUE_MARKER_PREFIX)) {
+      if (name.startsWith(prefix)) {
+        return findKey(HEAD_PREFIX + name.substring(prefix.length()));
+      }
     }
     int endIndex = name.lastIndexOf('/');
     String headName =

@@ -2,7 +2,6 @@ package io.orgledger.internal.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.ProblemRegistry;
@@ -21,7 +20,6 @@ class MarkerProblemTest {
   private final ProblemRegistry problems = new Metrics().getProblems();
 
   @Test
-  @ExpectedFailure(message = "the problems of another key")
   void reportsFailingMarkerOnlyForItsKey() {
     String markerName = ObjectNames.getPauseMarkerName("us-1");
     var health = new StoreHealth(new ThrottlingStore(), scheduler);

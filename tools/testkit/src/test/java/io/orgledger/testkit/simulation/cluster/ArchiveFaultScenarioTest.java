@@ -64,7 +64,6 @@ class ArchiveFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = FSCK_DAMAGE)
   void reportsDeletedIntervalObjectInFsck() {
     SimulatedReplica holder = scenario.startReplica("a");
     blockIngest();
@@ -80,7 +79,6 @@ class ArchiveFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = FSCK_DAMAGE)
   void reportsDeletedManifestInFsck() {
     SimulatedReplica holder = scenario.startReplica("a");
     scenario.saveWrites(holder, 3);

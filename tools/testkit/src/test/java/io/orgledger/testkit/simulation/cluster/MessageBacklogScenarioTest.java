@@ -139,7 +139,6 @@ class MessageBacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = BALANCE)
   void deliversMessageThatOnlyWrongClockRejects() {
     Instant startTime = Instant.ofEpochMilli(world.getWallMillis()).minusSeconds(60);
     creditCheck =
