@@ -1,6 +1,6 @@
 # After a restore, a late event moved usage between invoices
 
-Found by analysis of the [restore's design](../../decisions/ledger/restore-to-a-time.md#collections). The restore removes an invoice, and keeps a later one that has billed a late event of the first one's period.
+Found by analysis of the [restore's design](../../../decisions/ledger/restore-to-a-time.md#collections). The restore removes an invoice, and keeps a later one that has billed a late event of the first one's period.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -242,7 +242,8 @@ public final class Invoices {
   }
 
   private static Invoice voidInvoice(Transaction transaction, Invoice.Builder invoice) {
-    InvoiceUsage.returnLines(transaction, markVoid(transaction, invoice));
+    markVoid(transaction, invoice);
+    InvoiceUsage.returnLines(transaction, invoice);
     return putInvoice(transaction, invoice);
   }
 
