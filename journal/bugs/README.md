@@ -264,6 +264,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [After a restore and an import, a resent `collect` started a second collection](fixed/operations/export-omits-undone-collect.md)
 - [`fsck` missed a deleted interval object or manifest](fixed/operations/fsck-misses-gap-in-archive.md)
 - [The manual's query changed identifiers, or failed](fixed/operations/unpaid-query-infers-types.md)
 - [A cursor of feature level 3 from after a lossy promotion was accepted](fixed/operations/level-3-cursor-passes-promotion.md)

@@ -10,15 +10,22 @@ import io.orgledger.internal.store.FeatureLevelStore;
  *
  * @param clusterMillis applies to every organization; one with a later loss states its own
  * @param omittedOrgMillis applies to the organizations that no restore has created
+ * @param hasUndoneVersions whether the export may have the writes that restores have undone
  */
-public record LossEpochs(long clusterMillis, long omittedOrgMillis) {
-  static final LossEpochs NONE = new LossEpochs(0, 0);
+public record LossEpochs(long clusterMillis, long omittedOrgMillis, boolean hasUndoneVersions) {
+  static final LossEpochs NONE = new LossEpochs(0, 0, /* hasUndoneVersions= */ false);
 
   /** Returns the losses of {@code cluster}. */
   public static LossEpochs ofCluster(ClusterRecord cluster) {
-    // Release 0.3.0 cannot import an organization that states its own loss.
+    // Release 0.3.0 cannot import an organization that states its own loss, or undone writes.
     return FeatureLevelStore.getLevel(cluster).isAtLeast(FeatureLevel.LEVEL_4)
-        ? new LossEpochs(cluster.getLossyRestoreMillis(), cluster.getIncompleteImportMillis())
-        : new LossEpochs(cluster.getLastLossyImportMillis(), cluster.getIncompleteImportMillis());
+        ? new LossEpochs(
+            cluster.getLossyRestoreMillis(),
+            cluster.getIncompleteImportMillis(),
+            /* hasUndoneVersions= */ true)
+        : new LossEpochs(
+            cluster.getLastLossyImportMillis(),
+            cluster.getIncompleteImportMillis(),
+            /* hasUndoneVersions= */ false);
   }
 }

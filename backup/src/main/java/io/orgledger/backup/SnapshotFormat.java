@@ -8,6 +8,7 @@ import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.backup.Totals.Count;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
@@ -74,6 +75,16 @@ final class SnapshotFormat {
     json.putNumber("erasure", erasure.version());
     putTime(json, "start_ms", erasure.startTime());
     putTime(json, "completion_ms", erasure.completionTime());
+  }
+
+  static void putUndoneVersions(JsonWriter json, UndoneVersions undone) {
+    json.putObjects(
+        "undone",
+        undone.ranges(),
+        (element, range) ->
+            element
+                .putNumber("after", range.afterVersion())
+                .putNumber("last", range.lastVersion()));
   }
 
   static void putTimer(JsonWriter json, Timer timer) {
@@ -178,6 +189,15 @@ final class SnapshotFormat {
       totals.addCount(Count.OUTBOX_ENTRIES, 1);
     } else if (item.has(Manifest.LOSSY_RESTORE_MEMBER)) {
       transaction.restoreLossTime(getTime(item, Manifest.LOSSY_RESTORE_MEMBER));
+    } else if (item.has("undone")) {
+      transaction.restoreUndoneVersions(
+          new UndoneVersions(
+              item.getObjects("undone").stream()
+                  .map(
+                      range ->
+                          new UndoneVersions.Range(
+                              range.getInteger("after"), range.getInteger("last")))
+                  .toList()));
     } else if (item.has("erasure")) {
       transaction.restoreErasure(
           new Erasure(

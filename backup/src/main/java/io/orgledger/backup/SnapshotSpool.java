@@ -10,6 +10,7 @@ import io.orgledger.api.KeyVisitor;
 import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.backup.SnapshotFormat.Header;
 import io.orgledger.backup.Totals.Count;
 import io.orgledger.json.JsonWriter;
@@ -69,6 +70,15 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
   @Override
   public void onRestoreMark(Instant lossTime) {
     lossMillis = lossTime.toEpochMilli();
+  }
+
+  @Override
+  public boolean onUndoneVersions(UndoneVersions undone) {
+    if (losses.hasUndoneVersions()) {
+      SnapshotFormat.putUndoneVersions(beginItem(0), undone);
+      line.endObject();
+    }
+    return losses.hasUndoneVersions();
   }
 
   @Override

@@ -8,11 +8,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.webhook.WebhookHandler;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Tag;
@@ -83,7 +83,29 @@ class RestoredRequestTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the collections after the import")
+  void appliesUndoneWriteThatIsResentAfterImport() throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    String path = "/v1/orgs/acme/transactions";
+    String addition = "{'operations':[{'type':'add','name':'credit','amount':5}]}";
+    source.requestJson("POST", path, "kept", addition);
+    source.requestJson("POST", path, "undone", addition);
+    expectJson(
+        0,
+        source.runCommand(
+            "restore", "--at-version=1", "--admin-token=" + ADMIN_TOKEN, "--json", "acme"));
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    for (String key : List.of("kept", "undone", "undone")) {
+      target.requestJson("POST", path, key, addition);
+    }
+
+    assertThat(target.requestJson("GET", "/v1/orgs/acme/entries/credit", "").path("value").asInt())
+        .isEqualTo(10);
+  }
+
+  @Test
   void exportsIdOfCollectionThatRestoreHasKept() throws Exception {
     source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
     source.requestJson(

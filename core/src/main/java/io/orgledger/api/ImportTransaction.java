@@ -78,6 +78,12 @@ public interface ImportTransaction extends Transaction {
     // Only implementations outside this library, such as test doubles, use this body.
   }
 
+  /** Restores what {@link KeyVisitor#onUndoneVersions} has received. */
+  default void restoreUndoneVersions(UndoneVersions undone) {
+    // Only implementations outside this library, such as test doubles, use this body.
+    throw new UnsupportedOperationException("restoreUndoneVersions");
+  }
+
   /** Restores an exported timer. */
   void restoreTimer(Timer timer);
 

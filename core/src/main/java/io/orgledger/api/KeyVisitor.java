@@ -22,6 +22,15 @@ public interface KeyVisitor {
    */
   default void onRestoreMark(Instant lossTime) {}
 
+  /**
+   * Receives the writes that restores have undone, if there are any. Returns whether {@link
+   * #onRequest} gets those of their ids that an {@linkplain Command#asIrreversible irreversible}
+   * command can have. An import of these needs {@link ImportTransaction#restoreUndoneVersions}.
+   */
+  default boolean onUndoneVersions(UndoneVersions undone) {
+    return false;
+  }
+
   /** Receives the latest erasure, if there is one. The requests before it have no results. */
   default void onErasure(Erasure erasure) {}
 

@@ -38,9 +38,10 @@ final class KeyScan {
   /** Null until it is needed. */
   private ClusterClock.@Nullable StoredTime clusterTime;
 
-  /** The ids of these writes count as unused, so the visitor does not get them. */
+  /** The ids of these writes count as unused, except for irreversible commands. */
   private UndoneVersions undone = UndoneVersions.NONE;
 
+  private boolean visitsUndoneIds;
   private OptionalLong restoreMark = OptionalLong.empty();
 
   private enum Expiry {
@@ -97,6 +98,7 @@ final class KeyScan {
                   visitor.onStart(stored.round, version, paused, floorMillis);
                   restoreMark.ifPresent(
                       millis -> visitor.onRestoreMark(Instant.ofEpochMilli(millis)));
+                  visitsUndoneIds = !undone.ranges().isEmpty() && visitor.onUndoneVersions(undone);
                   if (erasure != null) {
                     visitor.onErasure(erasure);
                   }
@@ -192,7 +194,7 @@ final class KeyScan {
     operation.runCallback(
         () -> {
           batch.requests().stream()
-              .filter(request -> request.rejected() || !undone.containsVersion(request.version()))
+              .filter(this::isVisited)
               .map(mapper)
               .forEach(request -> visitor.onRequest(convert(request, expiry == Expiry.EXPIRED)));
           if (batch.nextCursor().isEmpty()) {
@@ -200,6 +202,13 @@ final class KeyScan {
           }
         },
         () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish));
+  }
+
+  /** No record names its command, but the many ids of events have a timestamp and no result. */
+  private boolean isVisited(StoredRequest request) {
+    return request.rejected()
+        || !undone.containsVersion(request.version())
+        || (visitsUndoneIds && !(request.hasTimestamp() && request.result().isEmpty()));
   }
 
   private void finish() {

@@ -19,6 +19,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.page.EntryNames;
 import io.orgledger.internal.page.Mutation;
 import io.orgledger.internal.page.PagePins;
@@ -30,6 +31,7 @@ import io.orgledger.internal.requestid.Format1ResultFilter;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.state.StateEntry;
 import io.orgledger.internal.state.StateImage;
+import io.orgledger.internal.state.UndoneRanges;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.time.TimeInterval;
 import java.time.Instant;
@@ -320,6 +322,20 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   @Override
   public void restoreLossTime(Instant lossTime) {
     lossyRestoreMillis = Math.max(lossyRestoreMillis, lossTime.toEpochMilli());
+  }
+
+  @Override
+  public void restoreUndoneVersions(UndoneVersions undone) {
+    ByteString ranges = ByteString.EMPTY;
+    for (UndoneVersions.Range range : undone.ranges()) {
+      if (range.lastVersion() >= version) {
+        throw new IllegalArgumentException(
+            "an undone version must be below the key's version %d, got %d"
+                .formatted(version, range.lastVersion()));
+      }
+      ranges = UndoneRanges.appendRange(ranges, range.afterVersion(), range.lastVersion());
+    }
+    overlay.set(StoredNames.UNDONE_VERSIONS, ranges);
   }
 
   /** Validates the content and ends the transaction. */
