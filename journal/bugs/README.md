@@ -412,6 +412,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: state
 
+- [A read of a key's records returned an empty page](fixed/state/read-returns-empty-page.md)
 - [The inputs in two kinds of records outlasted an erasure](fixed/state/record-inputs-outlast-erasure.md)
 - [A scan of the retained changes omitted those before a gap](fixed/state/scan-omits-records-before-gap.md)
 - [Readers of large changes refused each other](fixed/state/readers-of-large-changes-refuse-each-other.md)

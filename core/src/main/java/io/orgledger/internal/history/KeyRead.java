@@ -237,7 +237,12 @@ final class KeyRead {
       reportGap(latest.version() + 1, latest.time());
     } else if (isComplete || (last != null && (collector.isFull() || mayArriveLater()))) {
       collector = createCollector(latest, range, pageBytes);
-      sendPage(records, isComplete, next);
+      if (records.isEmpty() && !isComplete) {
+        // The page has only carried records whose writes precede the range.
+        next.run();
+      } else {
+        sendPage(records, isComplete, next);
+      }
     } else if (mayArriveLater()) {
       callback.receiveResult(new ArchiveResult.NotArchived(scannedTime));
     } else {

@@ -107,6 +107,30 @@ final class ArchiveFixture {
     return packRecord(position, message.toBuilder().setIsReference(true).build());
   }
 
+  /**
+   * Returns the next record of {@code key}, which a takeover has carried since {@code writeTime}.
+   */
+  WireBuffer createCarriedRecord(String key, long writeTime) {
+    createRecord(key, new byte[0]);
+    return packRecord(
+        lastRecordsByKey.get(key),
+        ChangeRecord.newBuilder().setKey(key).setRound(1).setWriteTime(writeTime).build());
+  }
+
+  /** Reads the first page of {@code range}, which ends after one record. */
+  ArchiveResult readFirstRecord(String key, KeyRange range) {
+    ChangeRecord last = lastRecordsByKey.get(key);
+    List<ArchiveResult> results = new ArrayList<>();
+    new ArchiveReader(scheduler, store)
+        .readKey(
+            new KeyPosition(key, last.getVersion(), last.getTime(), 0, false),
+            range,
+            1,
+            results::add);
+    runUntilIdle();
+    return results.get(0);
+  }
+
   private static WireBuffer packRecord(ChangeRecord position, ChangeRecord message) {
     ByteBuffer header =
         ByteBuffer.allocate(4 * Long.BYTES + Integer.BYTES)
