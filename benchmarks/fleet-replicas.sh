@@ -154,7 +154,7 @@ inject_faults() {
   local -A is_selected_by_key
   ((${#replica_names[@]} > 0)) || return 0
   while read -r seconds action first step; do
-    [[ $seconds =~ ^[0-9] ]] || continue
+    [[ $seconds =~ ^[0-9] && $action != *-store ]] || continue
     if [[ $first =~ ^[0-9]+$ ]]; then
       ((replica_index % ${step:-machine_count} == first)) || continue
     else
@@ -183,8 +183,27 @@ inject_faults() {
   done <"$scenario"
 }
 
+# Executes this emulator's lines of the file of faults.
+inject_store_faults() {
+  local seconds action index url=http://$host:9000/_admin/faults
+  while read -r seconds action index; do
+    [[ $seconds =~ ^[0-9] && $action == *-store ]] || continue
+    ((MACHINE_INDEX - generator_count == index)) || continue
+    sleep_until $((start_time + seconds))
+    case $action in
+      slow-store)
+        write_log fault slow-shard
+        send_request --data-binary '{"action": "DELAY", "delay_millis": 600}' "$url"
+        ;;
+      restore-store) send_request -X DELETE "$url" ;;
+      *) fail "$scenario has the unknown action '$action'" ;;
+    esac </dev/null >/dev/null || write_log problem "the emulator on $host refused $action"
+  done <"$scenario"
+}
+
 run_schedule() {
   case $role/$scenario in
+    store/*) [ ! -f "$scenario" ] || inject_store_faults ;;
     */zonal-outage | */zonal-slow | */zone-loss) inject_zonal_fault ;;
     */steady | zonal-store/*) ;;
     */rolling-restart) restart_replicas ;;

@@ -282,7 +282,7 @@ run_scenario() {
   print_progress "measuring $duration_seconds s from $(date -u -d "@$start_time" +%FT%TZ)"
   start_process cpu sample_cpu
   [ "$role" != generator ] || finish_load
-  [[ $role != replica && $role != zonal-store ]] || run_schedule
+  [[ $role == generator || $role == unused ]] || run_schedule
   sleep_until $((start_time + duration_seconds + 1))
   wait_for_machines load-sent
 

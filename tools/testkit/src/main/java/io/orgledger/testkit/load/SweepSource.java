@@ -8,6 +8,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class SweepSource implements OperationSource {
   private record SentEvent(Event event, long nanos) {}
 
+  /** The share of the window that slow writes may fill, so that one slow shard stops no other. */
+  private static final int SLOW_WINDOW_DIVISOR = 16;
+
   private final KeySpace keys;
   private final AtomicInteger nextOffset;
   private final int window;
@@ -17,7 +20,7 @@ final class SweepSource implements OperationSource {
   /**
    * Creates a source that shares {@code nextOffset} with those of the other workers.
    *
-   * @param maxAgeNanos nothing is sent while an outstanding write is older than this
+   * @param maxAgeNanos nothing is sent while over a 16th of {@code window} is older than this
    */
   SweepSource(KeySpace keys, AtomicInteger nextOffset, int window, long maxAgeNanos) {
     this.keys = keys;
@@ -29,11 +32,10 @@ final class SweepSource implements OperationSource {
   @Override
   public boolean submitOperations(LoadWorker worker, long nowNanos) {
     // With nothing outstanding, an unacknowledged event has failed or waits for its batch to fill.
-    while (!sentEvents.isEmpty()
-        && (sentEvents.element().event().isAcknowledged || worker.getOutstandingCount() == 0)) {
-      sentEvents.remove();
-    }
-    if (!sentEvents.isEmpty() && nowNanos - sentEvents.element().nanos() > maxAgeNanos) {
+    sentEvents.removeIf(sent -> sent.event().isAcknowledged || worker.getOutstandingCount() == 0);
+    long slowCount =
+        sentEvents.stream().takeWhile(sent -> nowNanos - sent.nanos() > maxAgeNanos).count();
+    if (slowCount > window / SLOW_WINDOW_DIVISOR) {
       return true;
     }
     while (worker.getOutstandingCount() < window) {

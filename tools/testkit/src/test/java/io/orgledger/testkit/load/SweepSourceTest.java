@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class SweepSourceTest {
@@ -34,6 +35,20 @@ final class SweepSourceTest {
     acknowledgeWrite(0);
     source.submitOperations(worker, MAX_AGE_NANOS + 2);
     assertThat(sent).hasSize(5);
+  }
+
+  @Test
+  void continuesUntilOverOneSixteenthOfWindowIsSlow() {
+    LoadWorker worker = createWorker();
+    var source = new SweepSource(new KeySpace(100, 0, 1), new AtomicInteger(), 32, MAX_AGE_NANOS);
+    source.submitOperations(worker, 0);
+    IntStream.range(3, 32).forEach(this::acknowledgeWrite);
+    source.submitOperations(worker, MAX_AGE_NANOS + 1);
+    assertThat(sent).hasSize(32);
+
+    acknowledgeWrite(1);
+    source.submitOperations(worker, MAX_AGE_NANOS + 2);
+    assertThat(sent).hasSize(62);
   }
 
   private void acknowledgeWrite(int index) {
