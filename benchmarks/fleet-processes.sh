@@ -75,8 +75,8 @@ wait_for_line() {
   done
 }
 
-# Waits up to $2 seconds for the process $1 to exit with 0, or after it has written the file $3.
-wait_for_exit() {
+# Waits up to $2 seconds for the process $1 to exit, and returns its status.
+wait_for_status() {
   local pid deadline=$((SECONDS + ${2:-$timeout_seconds}))
   read -r pid _ <"$WORK_DIRECTORY/$1.pid"
   while is_running "$1"; do
@@ -84,5 +84,10 @@ wait_for_exit() {
     check_other_machines
     sleep 1
   done
-  wait "$pid" || [ -f "${3:-}" ] || fail "$1 failed: $(tail -n 5 "$run_directory/$1.log")"
+  wait "$pid"
+}
+
+# Waits up to $2 seconds for the process $1 to exit with 0, or after it has written the file $3.
+wait_for_exit() {
+  wait_for_status "$@" || [ -f "${3:-}" ] || fail "$1 failed: $(tail -n 5 "$run_directory/$1.log")"
 }

@@ -61,7 +61,7 @@ wait_until_ready() {
   if grep -q -m1 ' is ready: ' <(timeout "$START_TIMEOUT_SECONDS" tail --pid "$pid" -n+1 -f "$log" \
     2>/dev/null); then
     write_log ready "$1"
-  elif [ -n "${start_time:-}" ]; then
+  elif [ -n "${start_time:-}" ] || is_running "$1"; then
     # A failure would end the run on all machines, without a report.
     write_log problem "$1 on $host was not ready within $START_TIMEOUT_SECONDS s"
   else

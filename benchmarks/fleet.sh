@@ -97,18 +97,28 @@ start_store() {
   wait_for_line store '^Serving '
 }
 
+start_preload() {
+  JAVA_OPTS=-XX:TieredStopAtLevel=4 start_process preload "$launcher" bench preload \
+    "${store_flags[@]}" "${key_flags[@]}" "${history_flags[@]}" \
+    --partition "$1/$((machine_count - store_count))"
+}
+
 preload_keys() {
   begin_command preload
   # Every machine but the emulators takes a partition, since request ids cost much CPU time.
   local index=$((MACHINE_INDEX < generator_count ? MACHINE_INDEX : MACHINE_INDEX - store_count))
-  rm -rf "$WORK_DIRECTORY"/{preloading,preloaded,store}
+  # A failed preload leaves its keys in `preloading`, and the next one continues it.
+  rm -rf "$WORK_DIRECTORY"/{preloaded,store}
   [ "$role" != store ] || start_store ledger "$WORK_DIRECTORY/preloading"
   wait_for_machines stores-started
   if [ "$role" != store ]; then
-    JAVA_OPTS=-XX:TieredStopAtLevel=4 start_process preload "$launcher" bench preload \
-      "${store_flags[@]}" "${key_flags[@]}" "${history_flags[@]}" \
-      --partition "$index/$((machine_count - store_count))"
-    wait_for_exit preload
+    start_preload "$index"
+    # An emulator whose machine stalls for 30 s ends the first attempt.
+    if ! wait_for_status preload; then
+      mv "$run_directory/preload.log" "$run_directory/preload-failed.log"
+      start_preload "$index"
+      wait_for_exit preload
+    fi
   fi
   wait_for_machines preloaded "$machine_count"
   if [ "$role" = store ]; then

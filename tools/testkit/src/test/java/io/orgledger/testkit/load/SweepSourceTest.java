@@ -15,7 +15,7 @@ final class SweepSourceTest {
   private static final int WINDOW = 2;
   private static final long MAX_AGE_NANOS = 700;
 
-  private final KeySpace keys = new KeySpace(10, 0, 1);
+  private final KeySpace keys = new KeySpace(100, 0, 1);
   private final List<Operation> sent = new ArrayList<>();
   private BiConsumer<Operation, Answer> onAnswer;
 
@@ -40,7 +40,7 @@ final class SweepSourceTest {
   @Test
   void continuesUntilOverOneSixteenthOfWindowIsSlow() {
     LoadWorker worker = createWorker();
-    var source = new SweepSource(new KeySpace(100, 0, 1), new AtomicInteger(), 32, MAX_AGE_NANOS);
+    var source = new SweepSource(keys, new AtomicInteger(), 32, MAX_AGE_NANOS);
     source.submitOperations(worker, 0);
     IntStream.range(3, 32).forEach(this::acknowledgeWrite);
     source.submitOperations(worker, MAX_AGE_NANOS + 1);
