@@ -53,8 +53,8 @@ public final class LoadGenerator implements AutoCloseable {
 
   /**
    * Writes once to the first {@code keyCount} keys of a store with {@code shardCount} shards, where
-   * each write takes its key over. It pauses while many writes are slow: otherwise the window collects
-   * at the slowest shard, commits time out there, and replicas are sealed.
+   * each write takes its key over. It pauses while many writes are slow: otherwise the window
+   * collects at the slowest shard, commits time out there, and replicas are sealed.
    */
   public CompletableFuture<Void> writeEveryColdKey(int shardCount, int keyCount) {
     KeySpace keys = settings.keys();
