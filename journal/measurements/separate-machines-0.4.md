@@ -10,3 +10,68 @@ No release has run at the reference scale. 32 cores cannot give 400 replicas a c
 | 2. At 400 replicas, are the totals exact, does no write fail in a deploy, is no healthy replica sealed, and does every key accept writes within 10 s of each fault? | The hottest key, a joiner's connections and the takeover of a third all grow with the fleet | 400 replicas, once |
 | 3. Where do a handoff's and a failover's milliseconds go at that size? | The same | The same run |
 | 4. Do 1,000 replicas start, with bounded connections and gossip? | 1,000 JVMs do not fit | The same machines, briefly |
+
+## Method
+
+One run of `benchmarks/fleet.sh run 43 benchmarks/fleet-faults.txt` at c0f3bc44, **before this release's changes for speed and limits**. Default settings, 512 MB heaps, `s3-standard`, and 150,000 single HTTP events a second to 2 million Zipf keys for 295 s.
+The keys had 5% of the reference size and a quarter of a day's request ids, and the emulators kept them in memory; [the attempt with full sizes failed](#what-failed). About 8,000 keys were not preloaded, and began empty.
+
+| Role | Machines | Cores each | Stolen time: median; most |
+| --- | --- | --- | --- |
+| Replicas, each pinned to one core | 32 with one, 16 with two, 112 with three | 2; 5; 5 | 8%; 56% |
+| Emulators | 40 | 3 | 6%; 32% |
+| Generators, one of them recording a history | 32 | 3 | 14%; 38% |
+
+Traffic passes through one single-threaded user-space tunnel on each machine, which needs about 40 µs for a packet: half a core for three replicas. Processors differ by up to a factor of two.
+The 16 replica machines and 8 small machines with the most stolen time were left out, and seven were replaced. The restarted replicas had machines of their own.
+
+**Two generators were saturated, and the latencies exclude them.** Each key belongs to one generator, so those of the two hottest keys had to send 12,900 and 8,300 writes a second, against 3,700 to 6,700 for the others.
+The first was 90% busy, lagged by 0.3 s, and failed 689,427 writes with 21.8 million connection failures, from before the first fault. It got 76 answers of `unavailable` or `unknown`, like the others. The hottest key's holder saved about 7,000 of its 9,300 writes a second. So the run says nothing about the latency of those two keys.
+
+## Results
+
+Times in ms.
+
+| Figure | Target | Measured |
+| --- | --- | --- |
+| Wrong totals after SIGKILL of all replicas | 0 | 0 of 1,937,500. 367 keys of the saturated generator were checked as a range |
+| The recorded history of the other 62,500 keys | No violation | None in 1.27 million attempts |
+| Failed writes of the other 29 generators | 0 | 0 of 36.9 million |
+| p50; p99 before the first fault | ; 110 | 84; 225 |
+| Write p99 in 32 restarts | 110 | 399 |
+| **Handoff p99** in them (`--period 20 139`) | 130 | **7,897** |
+| The same until four machines were starved (`--period 20 100`, 27 restarts) | | 379, and 272 for all writes |
+| Slowest write of the deploy | 750 | 11,076 |
+| Refused attempts in the deploy | 0 | 377 |
+| Replicas sealed without an injected fault | 0 | 4, on two machines that lost 60 to 85% of their time |
+| Moves in the deploy without a restart as their cause | 0 | 58,486 |
+| First second after a kill; after that of three replicas on one machine | 400 | 291; 803 |
+| After a pause; a partition | 1,500 | 2,605; 1,720 |
+| After the loss of a third | 2,000 | 3,441. The slowest write took 6,488 |
+| Write p99 with one shard 600 ms late for all | | 268, with no seal |
+| Dollars per million writes before the first fault, without checkpoints | 0.10 with them | 0.086 |
+| Restart to ready: median; longest | 6,000 | 10,631; 18,527 |
+| SIGTERM to exit: median; longest | 15,000 | 13,645; 19,500 |
+| Membership bytes per replica and second | | 13,851 |
+
+[Where the time went](where-the-time-goes.md#400-replicas-on-separate-machines-c0f3bc44).
+
+## Answers
+
+1. The scripts work, and three replicas fit on one tunnel.
+2. **The totals are exact, and every key accepted writes within 10 s of each injected fault.** A fault that nobody injected broke that bound: four machines lost most of their cores for 20 s, and writes to their keys took up to 11 s.
+3. The tail is on machines that are short of CPU, whether a key moves or not.
+4. Not tried on these machines, because 400 had already failed to start together.
+
+## What failed
+
+| Attempt | Cause | Change |
+| --- | --- | --- |
+| The preload of 830 GB on 48 emulators stopped after a quarter | One emulator stopped answering, and then had 20,000 connections, its limit | `fleet.sh preload` repeats a failed partition, and continues a failed preload |
+| With those keys, the first write to every key ran at a quarter of the planned rate, and then stopped | The emulators had 17 GB each and 12 GB of memory. One waited for its disk with all threads, and then had 20,000 connections | Smaller keys, in memory |
+| 400 starts within 10 s: many replicas were not ready after 60 s | The first shard had 20,000 connections within 15 s, and 102,000 listen overflows. The same start had passed once, in 20 s | The starts were spread over 40 s |
+| The second preload waited for one machine | It lost half of its time to its host | Its last 8,000 keys were left out |
+
+The attempts took 330 core-hours, and the measured run 205. Even in memory, two emulators stalled for 10 to 30 s during the first write to every key, which then took 140 s.
+
+**Wrong guess:** that a probe of 15 s finds the machines with stolen time. It showed at most 1% for the 48 emulators, and under load a quarter of them lost 15 to 45%. Idle wake-ups are stolen far more than a busy loop.

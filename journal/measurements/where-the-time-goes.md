@@ -135,3 +135,52 @@ Times in seconds. The shares are percentages of the machines' cores until 90% ha
 2. **Sending costs as much as computing**: about 900 peer messages a second for each replica, and 20% of the machine against 18%. A forward is one packet each way, since 375 writes a second to 99 peers leave nothing to batch. Only callers that know the owner would save them.
 3. **After the loss of a third, writes wait for takeovers**, for up to 2.7 s. [saturated-survivors.md](../decisions/ownership/saturated-survivors.md) has the profile and the next design.
 4. **The handoff itself is not the tail.** Keys that did not move had a p99 of 223 ms in the deploy, against 274.
+
+## 400 replicas on separate machines, c0f3bc44
+
+[That run](separate-machines-0.4.md) precedes the changes of 0.4.0 for speed. The limits are those for 100 replicas. The stages cover all generators' writes, and the percentiles those of the 29 that were not saturated.
+
+### Requests
+
+| Write | Limit p50; p99 | Measured p50; p99 | Ratio |
+| --- | --- | --- | --- |
+| Steady | 38; 108 | 84; 225 | 2.2; 2.1 |
+| In the deploy, before four machines were starved | 38; 108 | 86; 272 | 2.3; 2.5 |
+| To a key that changed its owner then | 38; 108 | 106; 379 | 2.8; 3.5 |
+| Blocked by a handoff then | 72; 163 | 155; 1,196 | 2.2; 7.3 |
+| To a key that changed its owner, in the whole deploy | 38; 108 | 130; 7,897 | 3.4; 73 |
+| To a killed replica's keys, first second | ; 233 | 86; 291 | ; 1.2 |
+| To a paused replica's keys | ; 1,233 | 106; 2,605 | ; 2.1 |
+| To the keys of a killed third | ; 233 | 1,425; 3,441 | ; 15 |
+
+| Writes | Total | queue | retry | forward | key_wait | load | batch_wait | stream_travel | slot_wait | segment_put | fallback_wait and root_put |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady, typical | 76 | 1 | 0 | 8 | 0 | 0 | 10 | 4 | 5 | **48** | 0 |
+| Steady, slowest 1% | 208 | 10 | 0 | **72** | 0 | 0 | 15 | 24 | 9 | 59 | 18 |
+| Deploy before the starvation, slowest 1% | 266 | 15 | 0 | **111** | 1 | 0 | 20 | 35 | 8 | 52 | 24 |
+| The same, waited for a key, typical | 148 | 4 | 6 | 34 | 29 | 0 | 7 | 8 | 7 | **50** | 2 |
+| Whole deploy, slowest 1% | 825 | 24 | 147 | **292** | 23 | 3 | 118 | 33 | 7 | 42 | 138 |
+| The same, waited for a key, slowest 1% | 9,150 | 3 | **7,542** | 951 | 627 | 3 | 17 | 1 | 0 | 1 | 6 |
+| A pause, first second, waited for a key, typical | 1,936 | 2 | 592 | 11 | **1,262** | 0 | 9 | 6 | 10 | 45 | 0 |
+| A third, first second, waited for a key, typical | 1,450 | 26 | 214 | 191 | **877** | 20 | 29 | 17 | 7 | 40 | 28 |
+| The same, slowest 1% | 3,853 | 36 | 190 | 924 | **2,234** | 183 | 144 | 38 | 5 | 55 | 44 |
+
+### Phases
+
+Times in seconds, and shares as for 100 replicas. The disk took at most 0.04%.
+
+| Phase | Replicas | Half | 90% | Last | Limit | Computing | Sending | Stolen | Idle | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Restart until ready | 32 | 10.3 | 15.5 | 18.5 | CPU time: 81% of its core | 36 | 19 | 8 | 38 | The last had 47% stolen |
+| Drain of 5,100 keys | 32 | 13.6 | 16.6 | 19.5 | 2.0 | 23 | 24 | 9 | 45 | The last three ended while four machines were starved |
+| Join, until its last key | 32 | 110 | 164 | 174 | None | 24 | 26 | 9 | 42 | Pacing, at 30 to 40 keys a second |
+| A survivor has a killed replica's keys | 297 | 0.7 | 0.9 | 1.8 | 0.2 | 23 | 23 | 7 | 47 | Joiners with 19 to 58% stolen, and two to four times the keys |
+| The same after a pause | 391 | 3.4 | 3.5 | 4.1 | 1.2 | 23 | 22 | 13 | 42 | No tail: all waited for the paused replica's log |
+| The same after a third | 263 | 46 | 50 | 101 | 0.8 | 35 | 27 | 9 | 28 | All are paced at 58 keys a second. The last is a joiner |
+
+### What stands in the way
+
+1. **A starved replica keeps its keys.** Four machines lost 60 to 85% of their time for 20 s. Their replicas withdrew and lowered their weights, but a planned handoff needs the holder's CPU, and peers sealed four of them only after 9 to 16 s. That is the whole handoff tail above 400 ms.
+2. **The ordinary tail is `forward` and `stream_travel` on machines with stolen time.** Each write passes an entry, a holder and a writer, so one slow machine in a hundred delays three writes in a hundred. Keys that did not move had 270 ms, against 379.
+3. **A typical write waits 48 ms for its segment**, where an empty put takes 30. A replica sends 1.1 KB to the store for each write.
+4. **After the loss of a third, writes wait for takeovers**, as at 100 replicas, and the other keys' p99 is 1.8 s.
