@@ -23,7 +23,7 @@ The keys had 5% of the reference size and a quarter of a day's request ids, and 
 | Generators, one of them recording a history | 32 | 3 | 14%; 38% |
 
 Traffic passes through one single-threaded user-space tunnel on each machine, which needs about 40 µs for a packet: half a core for three replicas. Processors differ by up to a factor of two.
-The 16 replica machines and 8 small machines with the most stolen time were left out, and seven were replaced. The restarted replicas had machines of their own.
+The 16 replica machines and 8 small machines with the most stolen time were left out, and six were replaced. The restarted replicas had machines of their own.
 
 **Two generators were saturated, and the latencies exclude them.** Each key belongs to one generator, so those of the two hottest keys had to send 12,900 and 8,300 writes a second, against 3,700 to 6,700 for the others.
 The first was 90% busy, lagged by 0.3 s, and failed 689,427 writes with 21.8 million connection failures, from before the first fault. It got 76 answers of `unavailable` or `unknown`, like the others. The hottest key's holder saved about 7,000 of its 9,300 writes a second. So the run says nothing about the latency of those two keys.
@@ -67,11 +67,11 @@ Times in ms.
 
 | Attempt | Cause | Change |
 | --- | --- | --- |
-| The preload of 830 GB on 48 emulators stopped after a quarter | One emulator stopped answering, and then had 20,000 connections, its limit | `fleet.sh preload` repeats a failed partition, and continues a failed preload |
-| With those keys, the first write to every key ran at a quarter of the planned rate, and then stopped | The emulators had 17 GB each and 12 GB of memory. One waited for its disk with all threads, and then had 20,000 connections | Smaller keys, in memory |
+| The preload of 830 GB on 48 emulators stopped at 30% | One emulator stopped answering, and then had 20,000 connections, its limit | `fleet.sh preload` repeats a failed partition, and continues a failed preload |
+| With those keys, the first write to every key ran at a third of the planned rate, and then stopped | The emulators had 17 GB each and 12 GB of memory. One waited for its disk with all threads, and then had 20,000 connections | Smaller keys, in memory |
 | 400 starts within 10 s: many replicas were not ready after 60 s | The first shard had 20,000 connections within 15 s, and 102,000 listen overflows. The same start had passed once, in 20 s | The starts were spread over 40 s |
 | The second preload waited for one machine | It lost half of its time to its host | Its last 8,000 keys were left out |
 
 The attempts took 330 core-hours, and the measured run 205. Even in memory, two emulators stalled for 10 to 30 s during the first write to every key, which then took 140 s.
 
-**Wrong guess:** that a probe of 15 s finds the machines with stolen time. It showed at most 1% for the 48 emulators, and under load a quarter of them lost 15 to 45%. Idle wake-ups are stolen far more than a busy loop.
+**Wrong guess:** that a probe of 15 s finds the machines with stolen time. It showed at most 1% for the 48 emulators, and under load a quarter of them lost 15 to 45%. Probably a wake-up waits for the host far more than a busy loop does.
