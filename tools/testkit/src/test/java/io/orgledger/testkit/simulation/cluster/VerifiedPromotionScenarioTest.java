@@ -275,6 +275,20 @@ class VerifiedPromotionScenarioTest {
   }
 
   @Test
+  void copiesImportedKeyBeforePromotion() {
+    scenario.startReplicator(SHORT_APPLY_INTERVAL);
+    SimulatedProcess importer = world.startProcess("importer");
+    var status =
+        new DirectStoreWriter(StoreInspector.createWorkers(importer, importer.getStore()))
+            .importKey("imported", 1, transaction -> transaction.put("entry", new byte[1]));
+    primary.waitUntil(status::isDone);
+
+    world.runFor(SHIPPING_TIME);
+
+    assertThat(scenario.readStandbyVersion("imported")).as("rule 53: the version").isEqualTo(1);
+  }
+
+  @Test
   void copiesKeyOfInterruptedImport() {
     scenario.startReplicator(SHORT_APPLY_INTERVAL);
     SimulatedProcess importer = world.startProcess("importer");
