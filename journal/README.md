@@ -35,6 +35,7 @@ The journal records why the system is as it is: each problem, the options with t
 | --- | --- | --- |
 | [admission-control](decisions/http/admission-control.md) | Requests are admitted by queueing delay, not by counts | Current |
 | [send-windows](decisions/http/send-windows.md) | A backlog waits at its sender, behind a window that follows the receiver's rate | Current |
+| [admission-queue](decisions/http/admission-queue.md) | A request waits, unparsed, before it is refused; cold keys are counted as keys | Current |
 | [bulk-pacing](decisions/http/bulk-pacing.md) | Pacing bursts of values and listings | Current |
 | [soak-latency](decisions/http/soak-latency.md) | Refused uploads, listings and large batches stay off the path of small writes | Current |
 | [fleet-listings](decisions/http/fleet-listings.md) | Each key of a listing is read by its preferred owner | Current |

@@ -79,7 +79,7 @@ An earlier pair on a busier machine, against release 0.3.0, had 109 against 124 
 | No resend into a full window | No gain in load, since such a resend would wait in the queue. It keeps the reports of a silent peer, and has no test |
 
 Three one-core replicas that lose one at 55% of their capacity still need 25 s to recover, and refuse more attempts meanwhile: 416,717 against 93,295. Overlapping restarts failed the first attempt of 6% of the events, against 14%.
-[Their CPU is short](../../bugs/open/key-moves-saturate-cores.md), which no admission changes.
+[Their CPU is short](../../bugs/open/key-moves-saturate-cores.md), but most of those refusals were [needless](admission-queue.md).
 
 ## Failures and wrong guesses
 

@@ -177,12 +177,6 @@ public final class QueueLimit {
     windowServiceNanos += count * serviceNanos;
   }
 
-  /** Forgets the delays so far, so that the next burst is admitted again. */
-  public void endCongestion() {
-    delayedWindowCount = 0;
-    windowDelayNanos = 0;
-  }
-
   /** Returns whether the mean delay has stayed above a third of the maximum. */
   public boolean isCongested(long nowNanos) {
     advanceWindow(nowNanos);

@@ -12,8 +12,7 @@ import java.util.Map;
 /**
  * Decides whether a call may wait: for a peer, or for a key that is not loaded. Each of those
  * queues has its own {@link QueueLimit}, so neither a slow peer nor a burst of cold keys causes
- * refusals elsewhere. A call for a loaded key waits in neither. One that waits for a failing object
- * is stalled: it delays no other call, so only its memory is limited.
+ * refusals elsewhere. A call for a loaded key waits in neither.
  */
 public final class AdmissionController {
   /**
@@ -29,26 +28,21 @@ public final class AdmissionController {
 
   private final Scheduler scheduler;
   private final ForwardWindows windows;
-  private final long maxColdCallCount;
-  private final QueueLimit coldKeys;
-  private final QueueLimit stalledCalls;
+  private final ColdCalls coldCalls;
   private final QueueLimit allPeers;
   private final Map<Long, QueueLimit> peersByLogId = new HashMap<>();
 
   /** The heavy calls in {@link BulkLanes}, which the others overtake. */
   private final Map<Long, QueueLimit> lanesByLogId = new HashMap<>();
 
-  private boolean isMemoryFull;
   private int changeCount;
   private long lastNewForwardNanos;
   private volatile boolean peersOverloaded;
 
-  AdmissionController(Scheduler scheduler, ForwardWindows windows, long maxColdCallCount) {
+  AdmissionController(Scheduler scheduler, ForwardWindows windows, ColdCalls coldCalls) {
     this.windows = windows;
     this.scheduler = scheduler;
-    this.maxColdCallCount = maxColdCallCount;
-    coldKeys = new QueueLimit(MAX_LOW_PRIORITY_DELAY_NANOS, scheduler.getNanos());
-    stalledCalls = new QueueLimit(MAX_LOW_PRIORITY_DELAY_NANOS, scheduler.getNanos());
+    this.coldCalls = coldCalls;
     allPeers = new QueueLimit(MAX_DELAY_NANOS, scheduler.getNanos());
   }
 
@@ -58,41 +52,8 @@ public final class AdmissionController {
   }
 
   boolean tryQueueForLoad(Call call) {
-    isMemoryFull &= coldKeys.getLightRequestCount() >= QueueLimit.MIN_LIMIT;
-    // The calls of a stalled key are heavy, and do not count against those of other keys.
-    int callCount = call.heavy ? countCallsAwaitingLoad() : coldKeys.getLightRequestCount();
-    long nowNanos = scheduler.getEventNanos();
-    boolean isFull =
-        isMemoryFull
-            || callCount >= maxColdCallCount
-            || coldKeys.predictsTimeout(call.deadlineNanos - nowNanos, nowNanos);
-    return (call.isResend() || !isFull) && tryQueueCall(call, coldKeys, call.isResend());
-  }
-
-  /**
-   * Moves {@code call} from the queue of cold keys to the stalled calls, without recording its
-   * delay. Returns false if it must be refused.
-   */
-  boolean tryMarkStalled(Call call) {
-    if (call.queue != coldKeys) {
-      return true;
-    }
-    coldKeys.removeRequests(1, call.heavy);
-    stalledCalls.addRequests(1, call.heavy);
-    call.queue = stalledCalls;
-    return call.isResend() || countCallsAwaitingLoad() <= maxColdCallCount;
-  }
-
-  private int countCallsAwaitingLoad() {
-    return coldKeys.getRequestCount() + stalledCalls.getRequestCount();
-  }
-
-  /**
-   * Refuses new calls for cold keys until their backlog has drained, since they would wait behind
-   * it only to be refused for lack of memory.
-   */
-  void onMemoryFull() {
-    isMemoryFull = true;
+    removeCall(call);
+    return coldCalls.tryAddCall(call);
   }
 
   /** A call that {@code isAdmitted} already is counted, and never refused. */
@@ -109,13 +70,15 @@ public final class AdmissionController {
               isOvertaken ? MAX_LOW_PRIORITY_DELAY_NANOS : MAX_DELAY_NANOS, scheduler.getNanos());
       queuesByLogId.put(logId, peer);
     }
+    // The window's queue has admitted it, and knows the backlog that this limit only estimates.
+    boolean hasWindow = !usesLane && windows.hasWindow(logId);
     boolean isExempt =
         isAdmitted
             || call.isResend()
             || (!call.heavy
                 && !peer.admitsRequest(/* isHeavy= */ false, scheduler.getEventNanos())
                 && peer.admitsUntilBacklogIsConfirmed());
-    if (!tryQueueCall(call, peer, isExempt)) {
+    if (!tryQueueCall(call, peer, isExempt || hasWindow)) {
       return false;
     }
     allPeers.addRequests(1, call.heavy);
@@ -128,7 +91,7 @@ public final class AdmissionController {
   private boolean tryQueueCall(Call call, QueueLimit queue, boolean isExempt) {
     removeCall(call);
     long nowNanos = scheduler.getEventNanos();
-    if (call.isResend() && queue != coldKeys) {
+    if (call.isResend()) {
       queue.addResend(call.heavy);
       call.queueSequence = 0;
     } else if (isExempt
@@ -154,20 +117,10 @@ public final class AdmissionController {
 
   /** Removes {@code call} from its queue, if it has one. */
   void removeCall(Call call) {
-    QueueLimit queue = call.queue;
-    if (queue == null) {
-      return;
-    }
-    call.queue = null;
-    queue.removeRequests(1, call.heavy);
-    if (queue == coldKeys) {
-      long nowNanos = scheduler.getEventNanos();
-      queue.recordDepartures(1, nowNanos - call.arrivalNanos, 0, nowNanos);
-      // A caller that waits for each batch before it sends the next causes no standing queue.
-      if (queue.getRequestCount() == 0) {
-        queue.endCongestion();
-      }
-    } else if (queue != stalledCalls) {
+    coldCalls.removeCall(call);
+    if (call.queue != null) {
+      call.queue.removeRequests(1, call.heavy);
+      call.queue = null;
       allPeers.removeRequests(1, call.heavy);
       countChange();
     }

@@ -42,6 +42,13 @@ public final class Call {
     RELAY
   }
 
+  /** What the call waits for while {@link ColdCalls} counts it. */
+  enum ColdWait {
+    NONE,
+    LOAD,
+    FAILING_OBJECT
+  }
+
   public final Request request;
   public final long keyHash;
   public final long arrivalNanos;
@@ -54,9 +61,11 @@ public final class Call {
 
   // The fields of the message that brought the call, which is not retained; 0 for a local call.
   final long senderForwardId;
-  final int senderAttempt;
   final int hopCount;
   final boolean toHolder;
+
+  /** The sender's attempt that the answer is for. A resend can replace it. */
+  int senderAttempt;
 
   Location location = Location.ARRIVED;
 
@@ -91,6 +100,7 @@ public final class Call {
   @Nullable QueueLimit queue;
 
   long queueSequence;
+  ColdWait coldWait = ColdWait.NONE;
 
   /** The sequence number of the latest attempt in its {@link ForwardWindows} window, or 0. */
   long windowSequence;

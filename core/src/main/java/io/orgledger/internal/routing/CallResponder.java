@@ -81,6 +81,17 @@ final class CallResponder {
     sendAnswer(call, uncertain ? ErrorResponses.toUnknown(response) : response, retry);
   }
 
+  /**
+   * Makes a peer's waiting call stand for its resend, which would otherwise run a second time. The
+   * earlier attempt is refused, and the later one stays unresolved at the sender (safety rule 5).
+   */
+  void replaceAttempt(Call call, int attempt) {
+    outbox
+        .getMessage(call.senderLogId, 0)
+        .addAnswers(createAnswer(call, ErrorResponses.COLD_KEY_BACKLOG));
+    call.senderAttempt = attempt;
+  }
+
   /** Sends an answer without any bookkeeping, which suffices for a call that was not admitted. */
   void sendAnswer(Call call, Response response, boolean retry) {
     if (call.callback != null) {
@@ -90,17 +101,18 @@ final class CallResponder {
       call.callback.accept(response);
       return;
     }
-    ForwardResponse.Builder answer =
-        ForwardResponse.newBuilder()
-            .setForwardId(call.senderForwardId)
-            .setAttempt(call.senderAttempt)
-            .setRetry(retry)
-            .setServiceMillis(
-                (int) NANOSECONDS.toMillis(scheduler.getEventNanos() - call.arrivalNanos))
-            .setResponse(response);
+    ForwardResponse.Builder answer = createAnswer(call, response).setRetry(retry);
     if (call.timing != null) {
       answer.setStageTimes(timer.describeStages(call.timing));
     }
     outbox.getMessage(call.senderLogId, response.getResult().size()).addAnswers(answer);
+  }
+
+  private ForwardResponse.Builder createAnswer(Call call, Response response) {
+    return ForwardResponse.newBuilder()
+        .setForwardId(call.senderForwardId)
+        .setAttempt(call.senderAttempt)
+        .setServiceMillis((int) NANOSECONDS.toMillis(scheduler.getEventNanos() - call.arrivalNanos))
+        .setResponse(response);
   }
 }

@@ -140,6 +140,10 @@ final class ForwardWindows {
         || peer.limit.admitsRequest(/* isHeavy= */ false, scheduler.getEventNanos());
   }
 
+  boolean hasWindow(long logId) {
+    return peersByLogId.containsKey(logId);
+  }
+
   boolean isWindowFull(long logId) {
     Peer peer = peersByLogId.get(logId);
     return peer != null && peer.window.isFull();

@@ -48,6 +48,7 @@ public final class Router {
 
   private final Scheduler scheduler;
   private final AdmissionController admission;
+  private final ColdCalls coldCalls;
   private final Membership membership;
   private final PeerOutbox outbox;
   private final PendingCalls pending;
@@ -93,9 +94,8 @@ public final class Router {
             this::sendForward,
             call -> refuseCall(call, ErrorResponses.OVERLOADED));
     // Cold keys leave most of the budget to loaded ones.
-    admission =
-        new AdmissionController(
-            scheduler, windows, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
+    coldCalls = new ColdCalls(scheduler, memory.getWorkLimitBytes() / 4 / PendingCalls.CALL_BYTES);
+    admission = new AdmissionController(scheduler, windows, coldCalls);
     this.membership = membership;
     relays = new RelayTable(scheduler, membership::isSuspected);
     lanes = new BulkLanes(scheduler, outbox, this::sendForward);
@@ -143,6 +143,11 @@ public final class Router {
       handleAnswer(senderLogId, answer, nowNanos);
     }
     for (Forward forward : message.getForwardsList()) {
+      Call earlier = coldCalls.findEarlierAttempt(senderLogId, forward);
+      if (earlier != null) {
+        responder.replaceAttempt(earlier, forward.getAttempt());
+        continue;
+      }
       long timeoutMillis = Math.max(0, Math.min(MAX_TIMEOUT_MILLIS, forward.getTimeoutMillis()));
       long timeoutNanos = MILLISECONDS.toNanos(timeoutMillis);
       admitCall(
@@ -615,7 +620,7 @@ public final class Router {
    */
   public void markStalled(List<Call> calls) {
     for (Call call : List.copyOf(calls)) {
-      if (!admission.tryMarkStalled(call) && !call.isAnswered()) {
+      if (!coldCalls.tryMarkStalled(call) && !call.isAnswered()) {
         refuseCall(call, ErrorResponses.COLD_KEY_BACKLOG);
       }
     }
@@ -630,7 +635,7 @@ public final class Router {
   public void refuseCall(Call call, Response refusal) {
     (refusal.equals(ErrorResponses.TOO_MANY_KEYS) ? tooManyKeysCount : overloadCount).increment();
     if (refusal.equals(ErrorResponses.MEMORY_FULL)) {
-      admission.onMemoryFull();
+      coldCalls.onMemoryFull();
     }
     completeCall(call, refusal);
   }

@@ -1,13 +1,11 @@
 package io.orgledger.server.endpoint;
 
-import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Pauses;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.Organizations;
 import io.orgledger.server.http.Access;
 import io.orgledger.server.http.HttpMemory;
 import io.orgledger.server.http.HttpRouter;
-import io.orgledger.server.http.Problem;
 import io.orgledger.server.metrics.MetricsPage;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
@@ -33,6 +31,7 @@ public final class Endpoints {
     HttpRouter router = new HttpRouter();
     router.setWithdrawalCheck(
         () -> Replica.WITHDRAWN_REASON.equals(replica.getUnreadyReason().orElse(null)));
+    router.setOverloadCheck(isOverloaded);
     OwnerCalls owner = new OwnerCalls(replica);
     var events = new EventMetrics(eventLoopCount);
     var fleet = new FleetEndpoints(replica, memory.getBudget(), drainEnd);
@@ -48,8 +47,8 @@ public final class Endpoints {
       new HistoryEndpoints(replica).addRoutes(router);
       // Before parsing, since a refusal by the key's owner costs half as much as a write. Reads
       // that were exempt would take the capacity of the refused events.
-      router.addCheck("POST /v1/events", () -> checkLoad(isOverloaded));
-      router.addCheck("GET /v1/orgs/{org}/", () -> checkLoad(isOverloaded));
+      router.markAsQueued("POST /v1/events");
+      router.markAsQueued("GET /v1/orgs/{org}/");
       new OrganizationEndpoints(replica, owner).addRoutes(router);
       // Replicas of 0.2.0 have only the ledger's query.
       fleet.addRoutes(router, Organizations.IS_PAUSED);
@@ -65,12 +64,5 @@ public final class Endpoints {
         Access.METRICS,
         new MetricsPage(replica, router, memory, events.getResultCounts())::sendMetrics);
     return router;
-  }
-
-  private static void checkLoad(BooleanSupplier isOverloaded) {
-    if (isOverloaded.getAsBoolean()) {
-      throw new Problem(
-          429, ErrorCodes.UNAVAILABLE, "the replica is overloaded; nothing was applied");
-    }
   }
 }

@@ -352,6 +352,10 @@ public final class Exchange {
     sendProblem(problem.getStatus(), beginProblem(problem));
   }
 
+  void shortenTimeout(long elapsedNanos) {
+    timeout = timeout.minusNanos(elapsedNanos);
+  }
+
   void setPathParameters(Map<String, String> pathParameters) {
     this.pathParameters = pathParameters;
   }

@@ -43,6 +43,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
 
   private final RequestDecoder decoder;
   private final RequestDispatcher dispatcher;
+  private final AdmissionQueue queue;
   private final AnswerPacer pacer;
   private final AnswerPacer discardPacer;
   private final BooleanSupplier acceptsRequests;
@@ -65,12 +66,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   HttpConnection(
       RequestDecoder decoder,
       RequestDispatcher dispatcher,
+      AdmissionQueue queue,
       AnswerPacer pacer,
       AnswerPacer discardPacer,
       BooleanSupplier acceptsRequests,
       Permit connectionMemory) {
     this.decoder = decoder;
     this.dispatcher = dispatcher;
+    this.queue = queue;
     this.pacer = pacer;
     this.discardPacer = discardPacer;
     this.acceptsRequests = acceptsRequests;
@@ -258,7 +261,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     deadline.reset();
     decoder.setPaused(true);
     if (answering) {
-      dispatcher.runHandler(exchange);
+      dispatcher.runHandler(exchange, queue);
     } else if (closing) {
       close();
     } else {

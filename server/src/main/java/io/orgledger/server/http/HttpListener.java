@@ -1,6 +1,7 @@
 package io.orgledger.server.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -77,7 +78,10 @@ public final class HttpListener {
 
   /** Confined to one event loop. */
   private record LoopState(
-      Set<HttpConnection> connections, AnswerPacer pacer, AnswerPacer discardPacer) {}
+      Set<HttpConnection> connections,
+      AdmissionQueue queue,
+      AnswerPacer pacer,
+      AnswerPacer discardPacer) {}
 
   /** While {@code isReady} is false, every answer closes its connection. */
   public HttpListener(
@@ -93,14 +97,16 @@ public final class HttpListener {
     acceptsRequests = () -> !draining && isReady.getAsBoolean();
     for (EventExecutor eventLoop : this.vertx.nettyEventLoopGroup()) {
       Set<HttpConnection> connections = new HashSet<>();
-      Executor nextTurn =
-          task -> {
-            Object unusedFuture = eventLoop.schedule(task, 0, MILLISECONDS);
+      AdmissionQueue.Timer timer =
+          (delayNanos, task) -> {
+            Object unusedFuture = eventLoop.schedule(task, delayNanos, NANOSECONDS);
           };
+      Executor nextTurn = task -> timer.schedule(0, task);
       statesByLoop.put(
           eventLoop,
           new LoopState(
               connections,
+              new AdmissionQueue(timer, System::nanoTime, dispatcher::isOverloaded),
               new AnswerPacer(nextTurn, dispatcher.getMemory()::isContended),
               // A discarded body holds no memory.
               new AnswerPacer(nextTurn, /* isMemoryContended= */ () -> false)));
@@ -169,7 +175,13 @@ public final class HttpListener {
     LoopState state = Objects.requireNonNull(statesByLoop.get(channel.eventLoop()));
     var connection =
         new HttpConnection(
-            decoder, dispatcher, state.pacer(), state.discardPacer(), acceptsRequests, permit);
+            decoder,
+            dispatcher,
+            state.queue(),
+            state.pacer(),
+            state.discardPacer(),
+            acceptsRequests,
+            permit);
     channel.pipeline().addLast(connection);
     Set<HttpConnection> connections = state.connections();
     connections.add(connection);

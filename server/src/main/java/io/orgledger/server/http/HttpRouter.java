@@ -34,6 +34,7 @@ public final class HttpRouter {
       new LabelCounts<>(List.of(200, 429, 500, 503, 504));
 
   private BooleanSupplier isWithdrawn = () -> false;
+  private BooleanSupplier isOverloaded = () -> false;
 
   /**
    * While {@code isWithdrawn}, answers have the header with which Envoy fails an upstream's health
@@ -58,23 +59,25 @@ public final class HttpRouter {
   }
 
   /**
-   * Makes the routes so far run {@code check}, which may throw a {@link Problem}, before their
-   * handlers, if their method and template start with {@code namePrefix}.
+   * Makes the requests of the routes so far wait in an {@link AdmissionQueue} during an overload,
+   * if their method and template start with {@code namePrefix}.
    */
-  public void addCheck(String namePrefix, Runnable check) {
-    Consumer<Exchange> checker = exchange -> check.run();
-    for (Map<String, Resource> resources : List.of(literalResources, templatedResources)) {
-      for (Resource resource : resources.values()) {
-        resource
-            .bindingsByMethod()
-            .replaceAll(
-                (method, binding) ->
-                    binding.name().startsWith(namePrefix)
-                        ? new Binding(
-                            binding.name(), binding.route(), checker.andThen(binding.handler()))
-                        : binding);
-      }
-    }
+  public void markAsQueued(String namePrefix) {
+    getRoutes()
+        .forEach(
+            (name, route) -> {
+              if (name.startsWith(namePrefix)) {
+                route.markAsQueued();
+              }
+            });
+  }
+
+  public void setOverloadCheck(BooleanSupplier isOverloaded) {
+    this.isOverloaded = isOverloaded;
+  }
+
+  boolean isOverloaded() {
+    return isOverloaded.getAsBoolean();
   }
 
   /** Returns each route by its method and template, such as {@code GET /healthz}. */

@@ -1,9 +1,11 @@
 package io.orgledger.server.http;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.tracing.OpenTelemetryTracer;
 import io.vertx.core.http.impl.HttpUtils;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,42 +66,111 @@ public final class RequestDispatcher {
     }
   }
 
+  boolean isOverloaded() {
+    return router.isOverloaded();
+  }
+
   /** Runs the handler of a request whose body has arrived, unless it was refused. */
-  void runHandler(Exchange exchange) {
+  void runHandler(Exchange exchange, AdmissionQueue queue) {
     if (!exchange.isBuffering()) {
       return;
     }
     exchange.getBody().finishUpload();
-    int bodyBytes = exchange.getBody().getLength();
+    boolean isQueued = exchange.getRoute().isQueued();
     if (!replicaStart.isDone()) {
       Object unused =
-          replicaStart.thenRunAsync(() -> runHandler(exchange), exchange.getEventLoop());
+          replicaStart.thenRunAsync(() -> runHandler(exchange, queue), exchange.getEventLoop());
     } else if (exchange.getBody().isCompressed()) {
       runOnWorker(
           exchange,
           () -> {
             try {
               exchange.getBody().decompressContent();
-              exchange.continueOnEventLoop(() -> runHandler(exchange));
+              exchange.continueOnEventLoop(() -> runHandler(exchange, queue));
             } catch (Throwable e) {
               exchange.sendError(e);
             }
-          });
-    } else if (bodyBytes <= HttpMemory.MAX_SMALL_BYTES) {
-      if (!exchange.getRoute().isProbe()) {
-        workers.recordSmallRequest();
-      }
-      exchange.runHandler();
+          },
+          () -> {});
+    } else if (isQueued && queue.isBlocked()) {
+      queue.addRequest(new QueuedExchange(exchange));
+    } else if (isSmall(exchange)) {
+      runSmallHandler(exchange);
     } else {
-      runOnWorker(exchange, exchange::runHandler);
+      runOnWorker(
+          exchange,
+          () -> {
+            // An overload can begin while the request waits for the worker.
+            if (isQueued && isOverloaded()) {
+              exchange.continueOnEventLoop(() -> queue.addRequest(new QueuedExchange(exchange)));
+            } else {
+              exchange.runHandler();
+            }
+          },
+          () -> {});
     }
   }
 
-  private void runOnWorker(Exchange exchange, Runnable task) {
+  private final class QueuedExchange implements AdmissionQueue.Request {
+    private final Exchange exchange;
+
+    QueuedExchange(Exchange exchange) {
+      this.exchange = exchange;
+    }
+
+    @Override
+    public int getBodyBytes() {
+      return exchange.getBody().getLength();
+    }
+
+    @Override
+    public long getTimeoutNanos() {
+      return exchange.getTimeout().toNanos();
+    }
+
+    @Override
+    public void start(long waitNanos, Runnable onHandled) {
+      exchange.shortenTimeout(waitNanos);
+      if (isSmall(exchange)) {
+        runSmallHandler(exchange);
+        onHandled.run();
+      } else {
+        Executor eventLoop = exchange.getEventLoop();
+        runOnWorker(exchange, exchange::runHandler, () -> eventLoop.execute(onHandled));
+      }
+    }
+
+    @Override
+    public void refuse() {
+      exchange.sendError(
+          new Problem(
+              429, ErrorCodes.UNAVAILABLE, "the replica is overloaded; nothing was applied"));
+    }
+  }
+
+  private static boolean isSmall(Exchange exchange) {
+    return exchange.getBody().getLength() <= HttpMemory.MAX_SMALL_BYTES;
+  }
+
+  private void runSmallHandler(Exchange exchange) {
+    if (!exchange.getRoute().isProbe()) {
+      workers.recordSmallRequest();
+    }
+    exchange.runHandler();
+  }
+
+  /** {@code onFinished} runs on the worker, after {@code task} or after its refusal. */
+  private void runOnWorker(Exchange exchange, Runnable task, Runnable onFinished) {
     workers.runHandler(
         exchange.getBody().getLength(),
         exchange.getRoute().isBatch(),
-        task,
-        () -> exchange.sendError(HttpMemory.newRefusal()));
+        () -> {
+          task.run();
+          onFinished.run();
+        },
+        () -> {
+          exchange.sendError(HttpMemory.newRefusal());
+          onFinished.run();
+        });
   }
 }

@@ -20,6 +20,7 @@ public final class Route {
   private final Set<String> parameterNames = new TreeSet<>(Set.of(TIMEOUT_PARAMETER));
   private boolean bodyAllowed;
   private boolean isProbe;
+  private boolean isQueued;
   private boolean isBatch;
   private boolean orgsInBody;
 
@@ -57,6 +58,14 @@ public final class Route {
   public Route markOrgsInBody() {
     orgsInBody = true;
     return this;
+  }
+
+  void markAsQueued() {
+    isQueued = true;
+  }
+
+  boolean isQueued() {
+    return isQueued;
   }
 
   boolean hasOrgsInBody() {

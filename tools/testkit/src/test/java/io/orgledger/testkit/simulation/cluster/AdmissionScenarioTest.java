@@ -15,6 +15,7 @@ import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.peer.WeightSettings;
+import io.orgledger.internal.proto.ForwardResponse;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.testkit.simulation.CpuCosts;
@@ -91,6 +92,37 @@ class AdmissionScenarioTest {
     finishLoad();
 
     assertThat(loaded.refused()).isEmpty();
+  }
+
+  @Test
+  void admitsFurtherWritesOfColdKeysThatAlreadyWait() {
+    Results cold = startWrites(2400, index -> KEYS.get(LOADED_KEY_COUNT + index % 900));
+    finishLoad();
+
+    assertThat(cold.saved()).hasSize(2400 * LOAD_SECONDS);
+  }
+
+  @Test
+  void keepsOneCallForResendsThatWaitForColdKey() {
+    List<Response.Status> answers = new ArrayList<>();
+    world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              for (ForwardResponse answer : message.getOwnership().getAnswersList()) {
+                answers.add(answer.getResponse().getStatus());
+              }
+              return false;
+            });
+    Results cold = startWrites(250, index -> KEYS.get(LOADED_KEY_COUNT + index));
+    b.getProcess().setContention(2);
+    finishLoad();
+
+    assertThat(cold.saved()).hasSize(250 * LOAD_SECONDS);
+    assertThat(getP99(cold.saved())).as("p99, which causes resends").isGreaterThan(2000);
+    assertThat(answers.stream().filter(Response.Status.STATUS_DUPLICATE::equals).count())
+        .as("resends that ran, having arrived after the takeover")
+        .isLessThan(250);
   }
 
   @Test

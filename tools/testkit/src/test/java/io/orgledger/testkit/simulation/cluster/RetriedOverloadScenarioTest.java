@@ -22,6 +22,7 @@ import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,6 +176,17 @@ class RetriedOverloadScenarioTest {
         .hasSize(8000)
         .extracting(Response::getErrorCode)
         .containsOnly("", ErrorCodes.OVERLOADED);
+  }
+
+  @Test
+  void refusesNoForwardWhileBacklogIsBelowTwoSeconds() {
+    int capacity = measureCapacity(Interface.FORWARDS);
+    b.getProcess().setContention(3);
+    Results results = startWrites(Interface.FORWARDS, SLOW_KEYS, 5 * capacity, 2);
+    world.runFor(Duration.ofSeconds(6));
+
+    assertThat(Collections.max(results.latencies)).isGreaterThan(700);
+    assertThat(results.refusedCount + results.unknownCount).isZero();
   }
 
   @Test
