@@ -19,9 +19,8 @@ These are another organization's writes on a one-core replica with 512 MB, from 
 **Cost.** Those floods save about 12% fewer events. With 16 connections and 1,000 events, 6 s saved 200,000 and 192,000 before, and 194,000 and 178,000 after.
 
 **Not covered.** The slowest write in the second flood did not improve. Probably memory contention suspends the pacing; that was not traced.
-Batches of several organizations are not paced. Neither are the other routes, whose small answers have no reservation in which to wait.
+Batches of several organizations are not paced. The other routes [were paced later](flood-of-reads.md).
 
 **Tests.** `EventFloodTest.answersOtherOrganizationBeforeBacklogOfBatches` and `AnswerPacerTest.countsAnswersByWeight`.
-`EventFloodTest.answersOtherOrganizationBeforeBacklogOfReads` is an expected failure. It shows that reads are not paced, and does not measure the delay.
 
 **A further cost.** In a flood of mixed batches, a tester of the fix, a model, saw 429 for 2.2% of another organization's requests, against 0.7% before (six runs each). The two builds differed in other commits too.

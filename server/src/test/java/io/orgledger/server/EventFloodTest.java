@@ -11,7 +11,6 @@ import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
@@ -54,7 +53,6 @@ class EventFloodTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the flood is answered first")
   void answersOtherOrganizationBeforeBacklogOfReads() throws Exception {
     // The kernel may reorder the answers of two connections, which must not make this test pass.
     checkAnswerOrder(formatRequest("GET", "/v1/orgs/hot/usage", ""), Duration.ofSeconds(10));
@@ -88,7 +86,8 @@ class EventFloodTest {
 
       assertThat(isFloodAnsweredFirst).as("the flood is answered first").isFalse();
       for (RawConnection connection : connections.subList(0, FLOOD_CONNECTION_COUNT)) {
-        assertThat(connection.readAnswer()).contains("saved");
+        assertThat(connection.readAnswer())
+            .contains(floodRequest.startsWith("GET") ? "\"org\":\"hot\"" : "saved");
       }
     } finally {
       for (RawConnection connection : connections) {

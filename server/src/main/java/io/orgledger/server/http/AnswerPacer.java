@@ -20,6 +20,9 @@ import java.util.function.BooleanSupplier;
 final class AnswerPacer {
   static final int ANSWERS_PER_TURN = 256;
 
+  /** Reading or sending this much costs about as much as a small answer. */
+  static final int BYTES_PER_ANSWER = 2 << 10;
+
   private final Executor nextTurn;
   private final BooleanSupplier isMemoryContended;
   private final Map<String, Integer> sentCountsByKey = new HashMap<>();

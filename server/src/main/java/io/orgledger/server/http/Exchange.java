@@ -74,6 +74,7 @@ public final class Exchange {
   private @Nullable Reservation handlerMemory;
   private Tracer.@Nullable ActiveSpan span;
   private boolean buffering;
+  private boolean isHandlerStarted;
   private boolean streaming;
   private boolean finished;
 
@@ -423,6 +424,7 @@ public final class Exchange {
 
   void runHandler() {
     Route matchedRoute = Objects.requireNonNull(route);
+    isHandlerStarted = true;
     try {
       if (!matchedRoute.isBodyAllowed() && hasArguments()) {
         throw new InvalidInputException("the body of this request must be empty or {}");
@@ -449,6 +451,36 @@ public final class Exchange {
 
   private void endAnswer(
       int status, CharSequence contentType, List<byte[]> segments, boolean isReserved) {
+    String org = isHandlerStarted && !streaming ? findPathOrg() : null;
+    if (org == null) {
+      writeAnswer(status, contentType, segments, isReserved);
+      return;
+    }
+    int byteCount = countBytes(segments);
+    BufferReservation reservation = memory.createBufferReservation();
+    pacer.sendAnswer(
+        org,
+        1 + byteCount / AnswerPacer.BYTES_PER_ANSWER,
+        () -> {
+          reservation.release();
+          writeAnswer(status, contentType, segments, isReserved);
+        });
+    if (!finished) {
+      // The pacer sends all waiting answers once this makes the memory contended.
+      reservation.resize(byteCount);
+    }
+  }
+
+  private static int countBytes(List<byte[]> segments) {
+    int byteCount = 0;
+    for (byte[] segment : segments) {
+      byteCount += segment.length;
+    }
+    return byteCount;
+  }
+
+  private void writeAnswer(
+      int status, CharSequence contentType, List<byte[]> segments, boolean isReserved) {
     if (finished) {
       return;
     }
@@ -461,13 +493,9 @@ public final class Exchange {
       route.latency.recordNanos(System.nanoTime() - startNanos);
     }
     if (!streaming) {
-      int contentLength = 0;
-      for (byte[] segment : segments) {
-        contentLength += segment.length;
-      }
       answerHeaders
           .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-          .addInt(HttpHeaderNames.CONTENT_LENGTH, contentLength);
+          .addInt(HttpHeaderNames.CONTENT_LENGTH, countBytes(segments));
       writer.beginAnswer(request, status, answerHeaders);
     }
     writer.sendContent(segments, /* isLast= */ true, isReserved);

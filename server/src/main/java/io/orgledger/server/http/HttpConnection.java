@@ -38,9 +38,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   /** The objects of a request and its answer, without headers and body. */
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
-  /** Reading this much costs about as much as sending a small answer. */
-  private static final int DISCARDED_BYTES_PER_ANSWER = 2 << 10;
-
   private final RequestDecoder decoder;
   private final RequestDispatcher dispatcher;
   private final AdmissionQueue queue;
@@ -277,7 +274,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     discardPaused = true;
     discardPacer.sendAnswer(
         /* key= */ "",
-        1 + byteCount / DISCARDED_BYTES_PER_ANSWER,
+        1 + byteCount / AnswerPacer.BYTES_PER_ANSWER,
         () -> {
           discardPaused = false;
           updateAutoRead();
