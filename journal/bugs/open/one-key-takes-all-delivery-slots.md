@@ -15,7 +15,10 @@ The restore tester, a model, then filled the memory with six keys and 250 KB pay
 
 Cost: one key has at most 128 attempts in flight, and a few busy keys together at most 192. The first slot that is freed goes to a key without one.
 
-No order of grants can pass `deliversAnotherKeyWhileManyKeysGetNoAnswers`. It has 256 attempts in flight before the other key's entry exists, and none ends.
+Keys without an answer still took the reserved quarter for each retry, so the delay lasted as long as their receivers were silent. A key whose latest attempt has failed
+now waits in a queue of its own, and cannot use that quarter. With 400 silent keys, other keys are delivered at once from the 35th second (`UnansweredDeliveryScenarioTest`).
+
+That leaves the first attempts. No order of grants can pass `deliversAnotherKeyWhileManyKeysGetNoAnswers`. It has 256 attempts in flight before the other key's entry exists, and none ends.
 A further attempt must exceed the bound, or end one before its timeout, which does not stop its handler.
 
 Tests: `OutboxIsolationTest.deliversAnotherKeyWhileOneKeyGetsNoAnswers`, `DeliverySlotsTest`.

@@ -8,7 +8,9 @@ import io.orgledger.internal.base.Scheduler;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds the attempts of one outbox, in number and in memory. A key is granted a permit before it
  * loads the message. Keys that get none wait in order. So that unanswered attempts do not delay
  * other keys, a quarter of the permits and of the memory is reserved for keys that have none, and a
- * key gets only a share of the other permits and of the memory that are free.
+ * key gets only a share of the other permits and of the memory that are free. A key whose latest
+ * attempt has failed cannot use that quarter.
  */
 final class DeliveryPermits {
   /** The stored message, its decoded form, and a handler's request body and socket buffer. */
@@ -25,11 +28,19 @@ final class DeliveryPermits {
   /** Frees the grant of a key that has moved, or whose entry is gone. */
   private static final long GRANT_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** Above the keys of one replica that have pending entries. The oldest is forgotten. */
+  private static final int MAX_UNANSWERED_KEY_COUNT = 1 << 14;
+
   private final Scheduler scheduler;
   private final MemoryBudget.Account account;
   private final int maxCount;
   private final Map<String, Grant> grantsByKey = new HashMap<>();
   private final Map<String, Integer> messageBytesByWaitingKey = new LinkedHashMap<>();
+  private final Set<String> unansweredKeys = new LinkedHashSet<>();
+
+  /** The waiting keys that are in {@link #unansweredKeys}, which the others need not pass. */
+  private final Map<String, Integer> messageBytesByUnansweredKey = new LinkedHashMap<>();
+
   private final Map<String, Integer> usedCountsByKey = new HashMap<>();
   private int usedCount;
 
@@ -48,8 +59,9 @@ final class DeliveryPermits {
       return true;
     }
     cancelGrant(key);
-    messageBytesByWaitingKey.put(key, messageBytes);
-    for (String waitingKey : messageBytesByWaitingKey.keySet()) {
+    Map<String, Integer> queue = selectQueue(key);
+    queue.put(key, messageBytes);
+    for (String waitingKey : queue.keySet()) {
       if (waitingKey.equals(key)) {
         break;
       }
@@ -62,7 +74,17 @@ final class DeliveryPermits {
 
   /** Returns the waiting key that gets a grant, or null. Drops those that no longer wait. */
   @Nullable String grantNext(Predicate<String> isWaiting) {
-    Iterator<String> waitingKeys = messageBytesByWaitingKey.keySet().iterator();
+    // Unanswered keys follow the other keys that have no permit, and precede those that have some.
+    boolean isUnansweredFirst =
+        !messageBytesByUnansweredKey.isEmpty()
+            && usedCountsByKey.keySet().containsAll(messageBytesByWaitingKey.keySet());
+    String key = isUnansweredFirst ? grantNext(messageBytesByUnansweredKey, isWaiting) : null;
+    key = key != null ? key : grantNext(messageBytesByWaitingKey, isWaiting);
+    return key != null ? key : grantNext(messageBytesByUnansweredKey, isWaiting);
+  }
+
+  private @Nullable String grantNext(Map<String, Integer> queue, Predicate<String> isWaiting) {
+    Iterator<String> waitingKeys = queue.keySet().iterator();
     while (usedCount < maxCount && waitingKeys.hasNext()) {
       String key = waitingKeys.next();
       if (!isWaiting.test(key)) {
@@ -87,6 +109,29 @@ final class DeliveryPermits {
     };
   }
 
+  /** Notes whether an attempt of {@code key} has ended without an answer. */
+  void recordAttempt(String key, boolean hasFailed) {
+    if (hasFailed == unansweredKeys.contains(key)) {
+      return;
+    }
+    Integer messageBytes = selectQueue(key).remove(key);
+    if (hasFailed) {
+      unansweredKeys.add(key);
+    } else {
+      unansweredKeys.remove(key);
+    }
+    if (messageBytes != null) {
+      selectQueue(key).put(key, messageBytes);
+    }
+    if (unansweredKeys.size() > MAX_UNANSWERED_KEY_COUNT) {
+      recordAttempt(unansweredKeys.iterator().next(), /* hasFailed= */ false);
+    }
+  }
+
+  private Map<String, Integer> selectQueue(String key) {
+    return unansweredKeys.contains(key) ? messageBytesByUnansweredKey : messageBytesByWaitingKey;
+  }
+
   /** Counts an answer that waits to be saved, even beyond the limit, so that attempts wait. */
   MemoryBudget.Reservation reserveReport(int reportBytes) {
     MemoryBudget.Reservation memory = account.createReservation();
@@ -101,16 +146,22 @@ final class DeliveryPermits {
   }
 
   private boolean tryGrant(String key) {
-    long heapBytes = toHeapBytes(requireNonNull(messageBytesByWaitingKey.get(key)));
+    long heapBytes = toHeapBytes(requireNonNull(selectQueue(key).get(key)));
     int keyPermitCount = usedCountsByKey.getOrDefault(key, 0);
-    MemoryBudget.Reservation memory =
-        hasFreePermit(keyPermitCount) ? tryReserveMemory(heapBytes, keyPermitCount) : null;
+    boolean mayUseReserve =
+        usedCount == 0 || (keyPermitCount == 0 && !unansweredKeys.contains(key));
+    MemoryBudget.Reservation memory = null;
+    if (mayUseReserve) {
+      memory = usedCount < maxCount ? account.tryReserve(heapBytes) : null;
+    } else if (hasUnreservedPermit(keyPermitCount)) {
+      memory = tryReserveMemory(heapBytes, keyPermitCount);
+    }
     if (memory == null) {
       return false;
     }
     usedCount++;
     usedCountsByKey.put(key, keyPermitCount + 1);
-    messageBytesByWaitingKey.remove(key);
+    selectQueue(key).remove(key);
     grantsByKey.put(
         key, new Grant(memory, scheduler.schedule(GRANT_TIMEOUT_NANOS, () -> cancelGrant(key))));
     return true;
@@ -120,9 +171,6 @@ final class DeliveryPermits {
    * A further permit must leave as much as its key uses, and a quarter of the account's capacity.
    */
   private MemoryBudget.@Nullable Reservation tryReserveMemory(long heapBytes, int keyPermitCount) {
-    if (keyPermitCount == 0) {
-      return account.tryReserve(heapBytes);
-    }
     MemoryBudget.Reservation surplus =
         account.tryReserve(Math.max(heapBytes * keyPermitCount, account.getHeldBytes() / 3));
     if (surplus == null) {
@@ -134,11 +182,9 @@ final class DeliveryPermits {
   }
 
   /** One key can take two thirds of the unreserved permits, which is half of all. */
-  private boolean hasFreePermit(int keyPermitCount) {
+  private boolean hasUnreservedPermit(int keyPermitCount) {
     long freeCount = (long) maxCount - usedCount;
-    return keyPermitCount == 0
-        ? freeCount > 0
-        : keyPermitCount < 2 * (freeCount - (maxCount + 3L) / 4);
+    return keyPermitCount < 2 * (freeCount - (maxCount + 3L) / 4);
   }
 
   private static long toHeapBytes(int messageBytes) {

@@ -261,6 +261,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private void expire() {
       release();
       if (started) {
+        lane.permits.recordAttempt(attempt.key(), /* hasFailed= */ true);
         reportError("no answer within " + timeout.toMillis() + " ms");
       }
     }
@@ -351,6 +352,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
     private void finish(@Nullable ByteString answer, String error) {
       boolean expired = released;
+      lane.permits.recordAttempt(attempt.key(), /* hasFailed= */ answer == null);
       release();
       if (answer != null) {
         // An answer after the timeout is as good as any other.
