@@ -8,6 +8,7 @@ import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
@@ -104,6 +105,10 @@ public final class PageStore {
 
   public ClusterClock getClock() {
     return clock;
+  }
+
+  public FeatureLevel getFeatureLevel() {
+    return foreground.client().getFeatureLevel();
   }
 
   public PageCache getCache() {

@@ -42,6 +42,7 @@ import io.orgledger.internal.requestid.RequestBatch;
 import io.orgledger.internal.requestid.RequestLookup;
 import io.orgledger.internal.requestid.RewriteStatus;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.time.TimeBounds;
 import io.orgledger.internal.tree.ChunkedItems;
@@ -81,6 +82,9 @@ final class PagedKeyState implements KeyState {
   private Layout layout;
   private long layoutHeapBytes;
 
+  /** Whether the layout's tree is known to lack that entry, so that a duplicate needs no leaf. */
+  private boolean treeLacksUndoneRanges;
+
   private long baseVersion;
   private long version;
   private long vacantVersion;
@@ -116,6 +120,7 @@ final class PagedKeyState implements KeyState {
     TimeBounds now = pages.readTime();
     this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now).withValidFloor(now);
     this.layoutHeapBytes = layout.computeHeapBytes();
+    this.treeLacksUndoneRanges = showsTreeWithoutUndoneRanges(snapshot);
     this.entries = new EntryBuffer(replayed.items(), buffer.getCleared());
     this.ids = new IdBuffer(replayed.ids());
     this.entryReader = new EntryReader(key, pages, entries);
@@ -134,6 +139,10 @@ final class PagedKeyState implements KeyState {
         format1Search = search;
       }
     }
+  }
+
+  private static boolean showsTreeWithoutUndoneRanges(Snapshot snapshot) {
+    return snapshot.getTreeLacksUndoneRanges() || !snapshot.hasRoot();
   }
 
   private void updateIdRuns(TimeBounds now) {
@@ -241,11 +250,17 @@ final class PagedKeyState implements KeyState {
   }
 
   private Snapshot encodeSnapshot(
-      Layout source, Delta.Builder buffer, ErasureMark completedErasure) {
+      Layout source,
+      Delta.Builder buffer,
+      ErasureMark completedErasure,
+      boolean sourceLacksUndoneRanges) {
     buffer.setFormat1ErasureSearched(format1Search == null && !hasExpiredResults(source));
     Snapshot.Builder snapshot = source.encode(buffer.build()).setVacantVersion(vacantVersion);
     if (completedErasure.getVersion() > 0) {
       snapshot.setCompletedErasure(completedErasure);
+    }
+    if (snapshot.hasRoot() && pages.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+      snapshot.setTreeLacksUndoneRanges(sourceLacksUndoneRanges);
     }
     return snapshot.build();
   }
@@ -340,7 +355,7 @@ final class PagedKeyState implements KeyState {
     if (records.getCount() > 0) {
       buffer.setIds(IdBlockCodec.encodeBlock(records, 0, records.getCount()));
     }
-    return encodeSnapshot(layout, buffer, getCompletedErasure());
+    return encodeSnapshot(layout, buffer, getCompletedErasure(), treeLacksUndoneRanges);
   }
 
   @Override
@@ -489,7 +504,11 @@ final class PagedKeyState implements KeyState {
 
   @Override
   public @Nullable ByteString get(String name, PagePins pins) {
-    Item item = entryReader.find(getVisibleRoot(beginRead(pins)), name, pins);
+    Node root = getVisibleRoot(beginRead(pins));
+    Item item =
+        name.equals(UndoneRanges.ENTRY_NAME)
+            ? findUndoneRanges(root, pins)
+            : entryReader.find(root, name, pins);
     if (item == null) {
       return null;
     }
@@ -498,6 +517,16 @@ final class PagedKeyState implements KeyState {
       throw new PageMissException();
     }
     return value;
+  }
+
+  private @Nullable Item findUndoneRanges(Node root, PagePins pins) {
+    Item item =
+        entryReader.find(
+            treeLacksUndoneRanges ? Node.EMPTY_ROOT : root, UndoneRanges.ENTRY_NAME, pins);
+    if (item == null && !entries.hidesTree() && !entries.containsName(UndoneRanges.ENTRY_NAME)) {
+      treeLacksUndoneRanges = true;
+    }
+    return item;
   }
 
   @Override
@@ -771,6 +800,9 @@ final class PagedKeyState implements KeyState {
             idFlushRequested,
             pins -> UndoneRanges.decodePredicate(get(UndoneRanges.ENTRY_NAME, pins)));
     idFlushRequested = false;
+    boolean lacksUndoneRanges =
+        (treeLacksUndoneRanges || entries.hidesTree())
+            && !entries.containsName(UndoneRanges.ENTRY_NAME);
     Consumer<CheckpointWriter.Result> onWritten =
         result -> {
           buffer.setItems(result.items().encode());
@@ -778,7 +810,8 @@ final class PagedKeyState implements KeyState {
             buffer.setIds(IdBlockCodec.encodeBlock(records, 0, capture.idCount()));
           }
           long idBytes = buffer.hasIds() ? capture.idBytes() : 0;
-          Snapshot snapshot = encodeSnapshot(result.layout(), buffer, completedErasure);
+          Snapshot snapshot =
+              encodeSnapshot(result.layout(), buffer, completedErasure, lacksUndoneRanges);
           callback.accept(
               new Checkpoint(
                   snapshot,
@@ -809,6 +842,9 @@ final class PagedKeyState implements KeyState {
       erasure.onCheckpointSaved(snapshot);
     }
     boolean hasFlushed = result.layout().root() != layout.root();
+    if (hasFlushed) {
+      treeLacksUndoneRanges = showsTreeWithoutUndoneRanges(snapshot);
+    }
     layout = result.layout();
     layoutHeapBytes = layout.computeHeapBytes();
     updateIdRuns(pages.readTime());

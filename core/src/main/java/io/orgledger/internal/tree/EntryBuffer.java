@@ -207,6 +207,11 @@ public final class EntryBuffer {
     return change != null ? change.getItem() : base.find(name);
   }
 
+  /** Returns whether this buffer has a value or a tombstone for {@code name}. */
+  public boolean containsName(String name) {
+    return find(name) != null;
+  }
+
   public int touchNewest(int depth) {
     if (newest == null || depth == 1) {
       return (int) clearVersion;
