@@ -41,6 +41,7 @@ public final class ArchiveMaintainer {
   private final Supplier<View> view;
   private final LongSupplier expiryMillis;
   private final ArchiveMemory memory;
+  private final long workLimitBytes;
   private final Metrics metrics;
   private final Map<Integer, PartitionMaintainer> partitions = new TreeMap<>();
   private List<StoredManifest> manifests = StoredManifest.listAbsent();
@@ -70,6 +71,7 @@ public final class ArchiveMaintainer {
     this.view = view;
     this.expiryMillis = expiryMillis;
     this.memory = new ArchiveMemory(memory, scheduler);
+    workLimitBytes = memory.getBudget().getWorkLimitBytes();
     this.metrics = metrics;
     nextManifestReadNanos = scheduler.getNanos();
   }
@@ -124,6 +126,13 @@ public final class ArchiveMaintainer {
     }
   }
 
+  private PartitionMaintainer createMaintainer(int partition) {
+    var maintainer =
+        new PartitionMaintainer(partition, scheduler, store, settings, memory, metrics);
+    maintainer.setWorkLimitBytes(workLimitBytes);
+    return maintainer;
+  }
+
   private void assignPartitions() {
     List<Member> members =
         view.get().getCandidates().stream()
@@ -137,10 +146,7 @@ public final class ArchiveMaintainer {
           && (assignment.selectedLogId() == logId
               || (current != null && current.isKeptBy(logId, assignment)))) {
         partitions
-            .computeIfAbsent(
-                partition,
-                index ->
-                    new PartitionMaintainer(index, scheduler, store, settings, memory, metrics))
+            .computeIfAbsent(partition, this::createMaintainer)
             .setAssignment(logId, assignment);
       } else {
         partitions.remove(partition);

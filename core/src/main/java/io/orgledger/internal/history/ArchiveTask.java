@@ -87,6 +87,11 @@ final class ArchiveTask {
     return task;
   }
 
+  /** Sets the size of the decompressed records that the sources of a merge share. */
+  void setMaxOpenBytes(long byteCount) {
+    maxOpenBytes = byteCount;
+  }
+
   /** Returns a task with reservations of its own, which fails and ends together with this one. */
   ArchiveTask createSubtask() {
     return new ArchiveTask(

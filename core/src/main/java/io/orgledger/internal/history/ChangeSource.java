@@ -292,7 +292,7 @@ final class ChangeSource {
       dropBlock();
       return;
     }
-    var open = new WireBuffer(0);
+    var open = new WireBuffer((int) Math.min(maxOpenBytes, block.length - blockOffset));
     for (; blockOffset < block.length; blockOffset += PackedChanges.getLength(block, blockOffset)) {
       if (filter.matchesRecord(block, blockOffset)) {
         int length = PackedChanges.getLength(block, blockOffset);

@@ -41,6 +41,12 @@ final class PartitionMaintainer {
   /** A concurrent update explains a few failures, but not this many in a row. */
   private static final int MAX_STALE_FAILURE_COUNT = 10;
 
+  /** The part of the memory budget's work limit for the decompressed records of one step. */
+  private static final int OPEN_WORK_LIMIT_DIVISOR = 24;
+
+  /** Above the compression ratio of usage events, so that a step decompresses each block once. */
+  private static final int MAX_OPEN_STEP_COUNT = 6;
+
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(30);
 
   private final Scheduler scheduler;
@@ -59,6 +65,7 @@ final class PartitionMaintainer {
   private long delayStartNanos;
   private boolean wasIdle;
   private long logId;
+  private long maxOpenBytes;
 
   /** Null in a standby, whose partitions have one maintainer each. */
   private @Nullable PartitionAssignment assignment;
@@ -90,10 +97,20 @@ final class PartitionMaintainer {
     this.store = store;
     this.settings = settings;
     this.metrics = metrics;
+    maxOpenBytes = settings.stepBytes();
     compactor = new PartitionCompactor(settings);
     stored = StoredManifest.ofAbsent(partition);
     nextReadNanos = scheduler.getNanos();
     startDelay();
+  }
+
+  /** Lets the steps of a replica with a large memory budget keep more records decompressed. */
+  void setWorkLimitBytes(long workLimitBytes) {
+    long stepBytes = settings.stepBytes();
+    maxOpenBytes =
+        Math.max(
+            stepBytes,
+            Math.min(MAX_OPEN_STEP_COUNT * stepBytes, workLimitBytes / OPEN_WORK_LIMIT_DIVISOR));
   }
 
   /** Later passes change nothing unless {@code assignment} gives the partition to {@code logId}. */
@@ -358,25 +375,28 @@ final class PartitionMaintainer {
     private ArchiveTask createTask(Step step, Runnable onDamage) {
       stepMemory.close();
       stepMemory = memory.createChild();
-      return ArchiveTask.createForMaintenance(
-          scheduler,
-          store,
-          stepMemory,
-          settings,
-          failure -> {
-            StepFailure last = failures.get(step);
-            failures.put(
-                step,
-                new StepFailure(
-                    failure, last == null ? 1 : last.count() + 1, scheduler.getNanos()));
-            LOGGER.debug(
-                "partition {}: step {} failed: {}", stored.partition(), step, failure.reason());
-            if (failure.isStale()) {
-              finish();
-            } else {
-              onDamage.run();
-            }
-          });
+      ArchiveTask task =
+          ArchiveTask.createForMaintenance(
+              scheduler,
+              store,
+              stepMemory,
+              settings,
+              failure -> {
+                StepFailure last = failures.get(step);
+                failures.put(
+                    step,
+                    new StepFailure(
+                        failure, last == null ? 1 : last.count() + 1, scheduler.getNanos()));
+                LOGGER.debug(
+                    "partition {}: step {} failed: {}", stored.partition(), step, failure.reason());
+                if (failure.isStale()) {
+                  finish();
+                } else {
+                  onDamage.run();
+                }
+              });
+      task.setMaxOpenBytes(maxOpenBytes);
+      return task;
     }
   }
 }
