@@ -120,6 +120,7 @@ public final class ChangeLog {
             () -> Math.min(openChunk.minTime, pendingHeads.getMinTime()),
             this::listAcknowledgedStandbys,
             memory,
+            maxPendingBytes,
             metrics);
     largeRecords = new LargeRecordWriter(scheduler, new Uploader(store, confirmation), memory);
     recordCount = metrics.getCounter("history_records_total");

@@ -1,5 +1,7 @@
 package io.orgledger.internal.history;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.PooledReservation;
@@ -32,6 +34,18 @@ final class IntervalWriter {
   /** The part of a step's stored size that bounds the records of one object. */
   private static final int MAX_OBJECT_STEP_COUNT = 2;
 
+  /**
+   * An object costs 19 requests and compresses in 16 parts, so within this time of the previous one
+   * an attached log waits for more records. Only over 10,000 usage events a second cause that.
+   */
+  private static final long MIN_FLUSH_SPACING_NANOS = MILLISECONDS.toNanos(250);
+
+  /** The multiple of the flush size that ends that wait. It bounds the root and the heap. */
+  private static final int MAX_FLUSH_FACTOR = 4;
+
+  /** The part of the limit of pending records that ends that wait. */
+  private static final int PENDING_LIMIT_DIVISOR = 16;
+
   private final long logId;
   private final Scheduler scheduler;
   private final HistorySettings settings;
@@ -44,6 +58,8 @@ final class IntervalWriter {
   private final Metrics.Counter objectCount;
   private final List<ChangeChunk> chunks = new ArrayList<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final long maxFlushBytes;
+  private long nextFlushNanos;
   private long lastChunkNumber;
   private long archivedTime;
   private long archivableBytes;
@@ -64,6 +80,7 @@ final class IntervalWriter {
       LongSupplier minUnloggedTime,
       Supplier<List<Long>> standbyIds,
       PooledReservation memory,
+      long maxPendingBytes,
       Metrics metrics) {
     this.logId = logId;
     this.scheduler = scheduler;
@@ -74,6 +91,13 @@ final class IntervalWriter {
     this.minUnloggedTime = minUnloggedTime;
     this.standbyIds = standbyIds;
     this.memory = memory;
+    maxFlushBytes =
+        Math.max(
+            settings.flushBytes(),
+            Math.min(
+                (long) MAX_FLUSH_FACTOR * settings.flushBytes(),
+                maxPendingBytes / PENDING_LIMIT_DIVISOR));
+    nextFlushNanos = scheduler.getNanos();
     objectCount = metrics.getCounter("history_interval_objects_total");
   }
 
@@ -140,11 +164,18 @@ final class IntervalWriter {
     chunks.add(start, merged);
   }
 
+  private long getFlushBytes() {
+    if (!isAttached) {
+      return settings.flushBytes() / DETACHED_FLUSH_DIVISOR;
+    }
+    return scheduler.getNanos() - nextFlushNanos < 0 ? maxFlushBytes : settings.flushBytes();
+  }
+
   private void flushIfDue() {
-    int flushBytes = settings.flushBytes() / (isAttached ? 1 : DETACHED_FLUSH_DIVISOR);
     if (!isUploading
         && (isIntervalOver
-            || (archivableBytes > 0 && (archivableBytes >= flushBytes || !waiters.isEmpty())))) {
+            || (archivableBytes > 0
+                && (archivableBytes >= getFlushBytes() || !waiters.isEmpty())))) {
       isUploading = true;
       // The callers are in the middle of a commit's completion.
       scheduler.execute(this::startUpload);
@@ -153,6 +184,7 @@ final class IntervalWriter {
 
   private void startUpload() {
     isIntervalOver = false;
+    nextFlushNanos = scheduler.getNanos() + MIN_FLUSH_SPACING_NANOS;
     long endTime = clock.takeTime(0);
     long closedTime = Math.min(endTime, minUnloggedTime.getAsLong() - 1);
     List<WireBuffer> inputs = new ArrayList<>();
