@@ -65,7 +65,16 @@ public final class ContentHash {
         !text.isEmpty()
             && text.charAt(0) <= '9'
             && text.length() <= Decimals.MAX_TEXT_LENGTH
+            && mayHaveOtherNormalForm(text)
             && NUMBER.matcher(text).matches();
     return isNumber ? new BigDecimal(text).stripTrailingZeros().toString() : text;
+  }
+
+  /** A number without a trailing zero or an exponent is normal, unless it is below 0.000001. */
+  private static boolean mayHaveOtherNormalForm(String text) {
+    return text.endsWith("0")
+        || text.indexOf('e') >= 0
+        || text.indexOf('E') >= 0
+        || text.startsWith("0.000000", text.charAt(0) == '-' ? 1 : 0);
   }
 }

@@ -72,7 +72,7 @@ public final class BinaryWriter {
 
   private void reserveBytes(int byteCount) {
     if (length + byteCount > buffer.length) {
-      buffer = Arrays.copyOf(buffer, 2 * (length + byteCount));
+      buffer = Arrays.copyOf(buffer, 2 * length + byteCount);
     }
   }
 }

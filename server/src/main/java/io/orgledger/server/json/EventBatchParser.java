@@ -40,14 +40,15 @@ public final class EventBatchParser {
   private final List<ParsedEvent> events = new ArrayList<>();
   private boolean hasEnvelope;
 
-  private EventBatchParser(JsonParser parser) {
+  private EventBatchParser(JsonParser parser, EventParser eventParser) {
     this.parser = parser;
-    eventParser = new EventParser(parser);
+    this.eventParser = eventParser;
   }
 
   public static ParsedBatch parseBatch(byte[] body) {
-    try (JsonParser parser = PARSERS.createParser(body)) {
-      return new EventBatchParser(parser).parseBody();
+    try (JsonParser parser = PARSERS.createParser(body);
+        var eventParser = new EventParser(parser)) {
+      return new EventBatchParser(parser, eventParser).parseBody();
     } catch (IOException e) {
       throw JsonSyntax.toInputError(e);
     }
@@ -56,8 +57,8 @@ public final class EventBatchParser {
   /** Parses a CloudEvent in the binary mode, whose body is its data. */
   public static ParsedBatch parseBinaryCloudEvent(
       byte[] body, Function<String, @Nullable String> findAttribute) {
-    try (JsonParser parser = PARSERS.createParser(body)) {
-      EventParser event = new EventParser(parser);
+    try (JsonParser parser = PARSERS.createParser(body);
+        var event = new EventParser(parser)) {
       HEADER_ATTRIBUTES.forEach(name -> event.setAttribute(name, findAttribute.apply(name)));
       if (parser.nextToken() != null) {
         event.readMember("data");

@@ -12,6 +12,7 @@ import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Timestamps;
 import io.orgledger.server.json.ParsedEvent.InvalidEvent;
 import io.orgledger.server.json.ParsedEvent.ValidEvent;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * error in a member is reported only once the form is known.
  */
 @SuppressWarnings("EnumOrdinal") // Arrays by ordinal avoid a map for each event.
-final class EventParser {
+final class EventParser implements Closeable {
   private enum Member {
     ID,
     ORG,
@@ -60,6 +61,9 @@ final class EventParser {
   private final long[] hashes = new long[MEMBERS_BY_NAME.size()];
   private int memberBits;
 
+  /** Null until an event has properties. */
+  private @Nullable CopyingParser copier;
+
   EventParser(JsonParser parser) {
     this.parser = parser;
   }
@@ -78,7 +82,10 @@ final class EventParser {
     memberBits |= 1 << index;
     JsonToken token = parser.currentToken();
     if (member == Member.PROPERTIES || member == Member.DATA) {
-      var copier = new CopyingParser(parser);
+      if (copier == null) {
+        copier = new CopyingParser(parser);
+      }
+      copier.beginCopy();
       hashes[index] =
           ContentHash.hashValue(
               copier, () -> errors[index] = "each member of " + name + " must occur once");
@@ -91,6 +98,13 @@ final class EventParser {
     } else if (token != JsonToken.VALUE_NULL) {
       errors[index] = name + " must not be a boolean, an array or an object";
       parser.skipChildren();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (copier != null) {
+      copier.close();
     }
   }
 

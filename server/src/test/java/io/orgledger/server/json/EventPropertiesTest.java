@@ -11,8 +11,10 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class EventPropertiesTest {
@@ -39,6 +41,37 @@ class EventPropertiesTest {
       assertThat(write.requestId().text()).isEqualTo("e1");
     }
     assertThat(parseEvent("null", UTF_8).properties()).isEmpty();
+  }
+
+  @Test
+  void keepsPropertiesOfEachEventOfBatchApart() {
+    List<String> properties = List.of("{\"a\":[1,2]}", "7", "null", "\"text\"", "{}", "{\"b\":0}");
+    String body =
+        properties.stream()
+            .map(
+                "{\"id\":1,\"org\":1,\"meter\":1,\"quantity\":1,\"timestamp\":\"2027-01-07T10:00:00Z\",\"properties\":%s}"
+                    ::formatted)
+            .collect(Collectors.joining("\n"));
+
+    assertThat(EventBatchParser.parseBatch(body.getBytes(UTF_8)).events())
+        .map(event -> ((ParsedEvent.ValidEvent) event).event().properties())
+        .containsExactly("{\"a\":[1,2]}", "7", "", "\"text\"", "{}", "{\"b\":0}");
+  }
+
+  @Test
+  void hashesEachNumberLikeItsSpellingWithExponent() {
+    for (String digits : List.of("0", "1", "10", "12", "105", "1234567", "90000000000000000001")) {
+      for (int scale = -3; scale <= 30; scale++) {
+        for (String sign : List.of("", "-")) {
+          String scientific = sign + digits + "e" + -scale;
+          String plain = sign + new BigDecimal(digits).movePointLeft(scale).toPlainString();
+
+          assertThat(parseEvent(plain, UTF_8).propertiesHash())
+              .as(plain)
+              .isEqualTo(parseEvent(scientific, UTF_8).propertiesHash());
+        }
+      }
+    }
   }
 
   @Test
