@@ -14,6 +14,7 @@ import java.util.Arrays;
 public final class WireBuffer {
 
   private static final int TAG_TYPE_BITS = 3;
+  private static final int MAX_VARINT_BYTES = 10;
   private static final int MIN_TRIMMED_BYTES = 256 << 10;
 
   /** Room for the fields after a large value, which would otherwise cause another copy of it. */
@@ -54,10 +55,14 @@ public final class WireBuffer {
   /** Appends {@code byteCount} unspecified bytes, and returns the offset of the first. */
   public int allocateBytes(int byteCount) {
     if (byteCount > bytes.length - length) {
-      bytes = Arrays.copyOf(bytes, Math.addExact(length, byteCount) + length / 2 + TRAILER_BYTES);
+      growArray(byteCount);
     }
     length += byteCount;
     return length - byteCount;
+  }
+
+  private void growArray(int byteCount) {
+    bytes = Arrays.copyOf(bytes, Math.addExact(length, byteCount) + length / 2 + TRAILER_BYTES);
   }
 
   public void writeBytes(byte[] source, int offset, int byteCount) {
@@ -71,7 +76,12 @@ public final class WireBuffer {
   }
 
   public void writeVarint(long value) {
-    putVarint(allocateBytes(CodedOutputStream.computeUInt64SizeNoTag(value)), value);
+    int freeBytes = bytes.length - length;
+    if (freeBytes < MAX_VARINT_BYTES
+        && freeBytes < CodedOutputStream.computeUInt64SizeNoTag(value)) {
+      growArray(MAX_VARINT_BYTES);
+    }
+    length = putVarint(length, value);
   }
 
   /** Writes an integer, enum or boolean field, unless {@code value} is the default, 0. */
@@ -109,12 +119,15 @@ public final class WireBuffer {
     writeVarint(fieldNumber << TAG_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED);
   }
 
-  private void putVarint(int start, long value) {
+  /** Returns the offset after the varint. */
+  private int putVarint(int start, long value) {
+    byte[] output = bytes;
     int offset = start;
     long remaining = value;
     for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
-      bytes[offset++] = (byte) (remaining | 0x80);
+      output[offset++] = (byte) (remaining | 0x80);
     }
-    bytes[offset] = (byte) remaining;
+    output[offset] = (byte) remaining;
+    return offset + 1;
   }
 }

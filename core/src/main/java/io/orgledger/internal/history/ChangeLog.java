@@ -405,7 +405,7 @@ public final class ChangeLog {
     if (chunk.records.getLength() == 0) {
       return ByteString.EMPTY;
     }
-    openChunk = new ChangeChunk(Math.min(chunk.records.getLength(), settings.flushBytes()));
+    openChunk = new ChangeChunk(Math.min(chunk.records.getLength() / 4 * 5, settings.flushBytes()));
     intervals.addChunk(chunk, isLogAttached);
     return chunk.encodedBatch;
   }

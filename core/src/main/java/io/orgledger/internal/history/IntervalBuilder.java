@@ -15,7 +15,7 @@ final class IntervalBuilder {
   private final int blockBytes;
   private final int[] sectionLengths = new int[HistoryNames.PARTITION_COUNT];
   private final List<ByteString> blocks = new ArrayList<>();
-  private final WireBuffer block = new WireBuffer(0);
+  private final WireBuffer block;
 
   // For each record in input order; empty before the first step.
   private byte[][] arrays = new byte[0][];
@@ -29,6 +29,8 @@ final class IntervalBuilder {
   private IntervalBuilder(List<WireBuffer> inputs, int blockBytes) {
     this.inputs = inputs;
     this.blockBytes = blockBytes;
+    long inputBytes = inputs.stream().mapToLong(WireBuffer::getLength).sum();
+    block = new WireBuffer((int) Math.min(inputBytes, blockBytes + blockBytes / 8));
   }
 
   /**

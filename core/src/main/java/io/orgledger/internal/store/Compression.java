@@ -10,6 +10,13 @@ public final class Compression {
   /** Higher levels save under a tenth of the bytes, for over twice the time. */
   private static final int LEVEL = 1;
 
+  /** Holds the output for a block of the history, and so for all but the largest commits. */
+  private static final int SCRATCH_BYTES = 80 << 10;
+
+  /** Spares each block a zeroed array of three times its compressed size. */
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
+
   private Compression() {}
 
   /** Loads the native library, which would otherwise delay or fail the first commit. */
@@ -19,7 +26,8 @@ public final class Compression {
 
   /** Compresses the first {@code length} bytes of {@code input}. */
   public static ByteString compressBytes(byte[] input, int length) {
-    byte[] output = new byte[(int) Zstd.compressBound(length)];
+    int maxBytes = (int) Zstd.compressBound(length);
+    byte[] output = maxBytes <= SCRATCH_BYTES ? SCRATCH.get() : new byte[maxBytes];
     long outputLength = Zstd.compressByteArray(output, 0, output.length, input, 0, length, LEVEL);
     return ByteString.copyFrom(output, 0, (int) outputLength);
   }
