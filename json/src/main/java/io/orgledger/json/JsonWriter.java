@@ -80,15 +80,18 @@ public final class JsonWriter {
     }
     writeName(name).beginValue();
     ensureCapacity(MAX_LONG_LENGTH);
-    for (long remaining = value / 10; remaining > 0; remaining /= 10) {
-      length++;
+    int digitCount = 1;
+    for (long limit = 10; digitCount < MAX_LONG_LENGTH - 1 && value >= limit; limit *= 10) {
+      digitCount++;
     }
-    int index = length++;
+    byte[] output = bytes;
     long remaining = value;
-    do {
-      bytes[index--] = (byte) ('0' + remaining % 10);
-      remaining /= 10;
-    } while (remaining > 0);
+    for (int index = length + digitCount - 1; index >= length; index--) {
+      long quotient = remaining / 10;
+      output[index] = (byte) ('0' + remaining - 10 * quotient);
+      remaining = quotient;
+    }
+    length += digitCount;
     return this;
   }
 
@@ -164,12 +167,14 @@ public final class JsonWriter {
   /** Writes {@code value} if it is ASCII that needs no escaping. */
   private boolean tryWritePlainText(String value) {
     ensureCapacity(value.length());
+    byte[] output = bytes;
+    int start = length;
     for (int index = 0; index < value.length(); index++) {
       char character = value.charAt(index);
       if (character < ' ' || character > '~' || character == '"' || character == '\\') {
         return false;
       }
-      bytes[length + index] = (byte) character;
+      output[start + index] = (byte) character;
     }
     length += value.length();
     return true;

@@ -37,7 +37,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -326,11 +325,11 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   }
 
   private @Nullable String findStallReason() {
-    return engines.stream()
-        .map(RunningEngine::findStallReason)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    String reason = null;
+    for (int index = 0; reason == null && index < engines.size(); index++) {
+      reason = engines.get(index).findStallReason();
+    }
+    return reason;
   }
 
   /** Returns whether some engine would let a new request wait too long. Any thread. */

@@ -142,7 +142,8 @@ final class WriteSizeLimit implements WriteSizeProbe {
   @Override
   public long getMinRefusedBytes() {
     return Math.min(
-        scheduler.getNanos() - probeRefusalNanos < DURATION_NANOS
+        refusedProbeBytes != Long.MAX_VALUE
+                && scheduler.getNanos() - probeRefusalNanos < DURATION_NANOS
             ? refusedProbeBytes
             : Long.MAX_VALUE,
         isActive() ? refusedBytes : Long.MAX_VALUE);
