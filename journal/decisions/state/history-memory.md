@@ -17,7 +17,7 @@ Only the last was built.
 | Merge in several passes | It needs temporary objects, or the heap that it should save |
 | Let each source keep only its share of a block, and decompress the block again for the rest | Chosen: it bounds every merge, for any stored data, and changes no window |
 
-The sources share 8 MB in maintenance and 4 MB in a read. A source keeps only matching records, and of a record above its share only the position.
+The sources share 4 MB in a read, and 8 MB in maintenance, or [up to 48 MB](../../measurements/batch-cpu.md) with a large heap. A source keeps only matching records, and of a record above its share only the position.
 Ties can therefore not be ordered by their bytes, so the merge compares a record with all that it has passed on at that position.
 
 **Cost.** A block is decompressed once for each share: once with up to 100 sections, and up to 16 times with 2,048 sections of full blocks. By arithmetic, an ingest of 650 sections of 32 KB decompresses each three times. That was not timed.

@@ -36,7 +36,7 @@ final class IntervalWriter {
 
   /**
    * An object costs 19 requests and compresses in 16 parts, so within this time of the previous one
-   * an attached log waits for more records. Only over 10,000 usage events a second cause that.
+   * an attached log waits for more records. That takes over 2 MB of them a second.
    */
   private static final long MIN_FLUSH_SPACING_NANOS = MILLISECONDS.toNanos(250);
 
