@@ -410,6 +410,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A survivor took over more keys than its heap fits](fixed/ownership/takeovers-ignore-heap.md)
 - [A damaged partition of the due index stopped its jobs](fixed/ownership/damaged-due-index.md)
 - [In a quick deploy, a write could wait over a second at its key's target](fixed/ownership/write-waits-at-target.md)
+- [After an early end, a holder listed its round twice, and its erasures stalled](fixed/ownership/early-end-lists-round-twice.md)
 - [The first request id of an idle key did not expire after a crash](fixed/ownership/first-id-of-idle-key-stays.md)
 
 ## Fixed: state

@@ -40,15 +40,37 @@ The release is still logged, since a successor that loses the offer needs it. An
 | c0f3bc44 | 99; 98; 109 | 127; 131; 152 | 0.458; 0.446; 0.415 | 245; 243; 209 |
 | Early end | 92; 88; 97 | 95; 92; 106 | 0.454; 0.444; 0.411 | 257; 239; 198 |
 
+On 16 real replicas, alternately, with 10 restarts and about 4,500 bracketed writes in each run. No write failed, and all totals were exact.
+
+```sh
+KEYS=40000 RATE=15000 KEY_SIZE_SCALE=0.01 DURATION=45s benchmarks/failover.sh rolling-restart --request-ids 400
+```
+
+| Build | Handoff p99 | Write p99 | Blocked writes | Their p99 | $ per million |
+| --- | --- | --- | --- | --- | --- |
+| c0f3bc44 | 124.9; 121.3; 122.4 | 87; 86; 84 | 1,022; 979; 871 | 164; 172; 164 | 0.323; 0.325; 0.309 |
+| cf00b48f | 88.6; 88.1; 89.6 | 82; 84; 84 | 523; 472; 417 | 130; 119; 120 | 0.334; 0.323; 0.308 |
+
+Release 0.3.0 had 92, 93 and 91 ms on the same kind of machine, on another day. With HTTP and Zipf keys, two simulated seeds have a bracketed p99 of 88 and 89 ms, against 102 and 100 before and 91 and 91 in 0.3.0.
+
 - **Every write still has an open log.** A sealed holder that does not know it can end its round early, but it offers only saved writes, and the head's ETag decides against another takeover. `reserved.pml` has that case, and three mutants.
 - **The audit needs the offer.** The simulator shows it every offer, so it rejects a write that lands after one, and a round that starts without one. A real store's trail has no messages. There the head's `precedes_release` stands for the offer,
   and a reserved head for its holder's consent. A late write is then found only if it lands after the next round has started, or is missing from it.
+- **A round in custody can now lack its saved release.** One caller [relied on the opposite](../../bugs/fixed/ownership/early-end-lists-round-twice.md).
 - It needs feature level 4, since a successor of 0.3.0 would not set that field.
 
 ## Open
 
 **A crash still costs a commit more than in 0.3.0.** Its head put could overlap the seal, if the successor reserved the round on the first refused connection. That would save about 30 of the 60 ms (estimated). But after a false suspicion the
 holder would have lost its head, and could neither checkpoint nor keep the key. It was not built.
+
+A shorter wait for that commit gained nothing. Twelve simulated crashes, three for each of four seeds, had these means:
+
+| The commit of a write that waited for a head put | First second, p50 | p99 | Puts |
+| --- | ---: | ---: | ---: |
+| Leaves at the holder's next tick, as today | 123 | 286 | 2,394 |
+| Leaves at once | 123 | 280 | 2,378 |
+| Leaves at once, and the stream writer starts a slot for it | 116 | 289 | 2,493 |
 
 ## The zonal figures of rule 64
 

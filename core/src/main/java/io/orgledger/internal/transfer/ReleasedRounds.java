@@ -104,8 +104,14 @@ final class ReleasedRounds {
     retransmitter.startRepeats(entry);
   }
 
-  /** Lists and releases the round of {@code head}, which has never served. */
+  /** Saves the release of the round of {@code head}, which is listed first if it never served. */
   void releaseRound(Head head, KeyState state, Runnable onSaved) {
+    LogKeyEntry ended = findListing(head.getKey());
+    if (ended != null && ended.getRound() == head.getRound()) {
+      // The round has ended early, and the next commit has its release (safety rule 65).
+      log.commitRoot(onSaved);
+      return;
+    }
     LogKeyEntry listing = log.acquireKey(head, state);
     log.releaseKey(
         listing,

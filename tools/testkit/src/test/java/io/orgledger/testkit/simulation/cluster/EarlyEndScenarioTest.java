@@ -11,6 +11,7 @@ import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,34 @@ class EarlyEndScenarioTest {
 
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
     assertThat(scenario.getHead().getLogId()).isEqualTo(entryPoint.getLogId());
+  }
+
+  @Test
+  void listsRoundOnceIfHolderTakesKeyBackBeforeItsRelease() {
+    holder.drain(TIMEOUT);
+    scenario.waitForLogState(holder.getLogId(), LogState.LOG_STATE_RETIRED);
+    scenario.saveWrites(successor, 1);
+    scenario.store.addRule(
+        request -> request.clientAddress().equals("a") && request.isPut(HEAD_NAME),
+        StoreFault.FAIL,
+        Duration.ZERO);
+    Runnable repair = failCommits(successor);
+    SimulatedReplica joiner = scenario.cluster.startReplica("a", "a");
+    scenario.waitUntil(() -> !successor.holdsKey(KEY));
+    joiner.getProcess().crash();
+    Call write = scenario.submitWrite(successor);
+    scenario.world.runFor(STALL);
+    repair.run();
+    assertThat(scenario.waitForResponse(write).getResponse().getRound()).isEqualTo(3);
+
+    scenario.saveWrite(
+        successor,
+        scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+
+    // A second entry of round 2 would stay in the log, with writes that no purge can remove.
+    scenario.world.waitUntil(
+        () -> scenario.getHead().getSnapshot().getCompletedErasure().getVersion() == 4,
+        Duration.ofMinutes(2));
   }
 
   @Test
