@@ -43,6 +43,7 @@ final class PreviousReleaseStore extends ForwardingObjectStore {
         result -> {
           if (result instanceof Found found
               && request.offset() == 0
+              && !hasBlocks(request.name())
               && ObjectFormat.getVersion(found.body()) > level.getNumber()) {
             byte[] body = found.body().toByteArray();
             body[VERSION_OFFSET] = UNKNOWN_VERSION;
@@ -51,6 +52,12 @@ final class PreviousReleaseStore extends ForwardingObjectStore {
             callback.accept(result);
           }
         });
+  }
+
+  /** Such an object starts with a length, so its byte at the version's offset is of a checksum. */
+  private static boolean hasBlocks(String name) {
+    return name.startsWith(ObjectNames.INTERVAL_PREFIX)
+        || (name.startsWith(ObjectNames.HISTORY_PREFIX) && !name.endsWith("/manifest"));
   }
 
   @Override
