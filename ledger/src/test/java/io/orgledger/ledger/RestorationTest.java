@@ -469,6 +469,25 @@ class RestorationTest {
   }
 
   @Test
+  void repetitionOfRemovedInvoiceKeepsItsUsageInSecondRestore() {
+    long version = sendEvent("e1", 100).version();
+    InvoiceRequest first = createRequest("i1", false).build();
+    runCommand(Invoices.CREATE, first);
+    runCommand(
+        Invoices.CREATE,
+        createRequest("i2", false).setUsageBeforeMillis(day.toEpochMilli() + 10_800_000).build());
+    runCommand(Invoices.PAY, "i2");
+    restoreVersion(version);
+    runCommand(Invoices.CREATE, first);
+    runCommand(Invoices.PAY, "i1");
+
+    restoreVersion(version);
+
+    assertThat(runCommand(Invoices.CREATE, first.toBuilder().setId("i3").build()).getTotal())
+        .isZero();
+  }
+
+  @Test
   void resentCollectStartsNoSecondCollection() {
     collectionResult = CollectionResult.COLLECTION_RESULT_DECLINED;
     sendEvent("e1", 5);

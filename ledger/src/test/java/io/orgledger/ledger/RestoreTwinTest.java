@@ -135,6 +135,12 @@ class RestoreTwinTest {
   }
 
   @Test
+  void secondRestoreToSameTargetGivesTheInvoicesOfTheTwin() {
+    forEachPair(
+        streamSeeds().mapToObj(CallerBilling::new).toList(), CallerBilling::checkRepeatedRestore);
+  }
+
+  @Test
   void restoredJobsBillNoMoreThanThoseOfTheTwin() {
     List<JobBilling> pairs = streamSeeds().mapToObj(JobBilling::new).toList();
     forEachPair(pairs, JobBilling::createJobs);
@@ -227,6 +233,20 @@ class RestoreTwinTest {
             .as(this::describeTrace)
             .isEqualTo(describeState(twins.twinOrg));
       }
+    }
+
+    void checkRepeatedRestore() {
+      sendEvent("api", periodEnd.plus(random.nextInt(3000), MINUTES));
+      twins.markTarget();
+      billPeriods(random.nextInt(2, 5));
+      twins.restoreTarget().forEach(twins::submitWrite);
+      changeInvoice(sampleElement(invoiceIds), /* mayWriteOff= */ false);
+
+      twins.restoreTarget().forEach(twins::submitWrite);
+
+      assertThat(describeState(twins.restoredOrg))
+          .as(this::describeTrace)
+          .isEqualTo(describeState(twins.twinOrg));
     }
 
     private void billPeriods(int periodCount) {

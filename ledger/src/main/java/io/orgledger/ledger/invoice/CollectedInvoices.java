@@ -109,9 +109,10 @@ public final class CollectedInvoices {
     }
     jobs.storeRecords(inserted, updated, removed);
     var periods = new RemovedPeriods(transaction, entries);
-    removed.addAll(periods.listEarlierRemoved());
+    List<Invoice> earlierRemoved = periods.listEarlierRemoved();
+    removed.addAll(earlierRemoved);
     periods.storePeriods(inserted, removed);
-    billUsage(transaction, removed);
+    billUsage(transaction, removed, earlierRemoved);
   }
 
   private static void storeInvoice(Transaction transaction, Change change) {
@@ -136,7 +137,8 @@ public final class CollectedInvoices {
     return InvoiceStore.putInvoice(transaction, invoice.toBuilder());
   }
 
-  private void billUsage(Transaction transaction, List<Invoice> removed) {
+  private void billUsage(
+      Transaction transaction, List<Invoice> removed, List<Invoice> earlierRemoved) {
     var usage = new RestoredUsage(transaction);
     List<Step> steps = new ArrayList<>();
     for (Invoice invoice : removed) {
@@ -146,8 +148,15 @@ public final class CollectedInvoices {
             new Step(
                 invoice.getNumber(),
                 false,
-                () -> usage.reserveLines(lines, invoice.getUsageBeforeMillis())));
+                () ->
+                    usage.reserveLines(
+                        invoice.getNumber(), lines, invoice.getUsageBeforeMillis())));
       }
+    }
+    for (Invoice invoice : earlierRemoved) {
+      steps.add(
+          new Step(
+              invoice.getLastNumberAtVoid(), true, () -> usage.releaseLines(invoice.getNumber())));
     }
     for (Change change : changes) {
       Invoice current = change.current;

@@ -51,7 +51,10 @@ final class RemovedPeriods {
     }
   }
 
-  /** Returns the invoices that an undone restore has removed, and that the target lacks. */
+  /**
+   * Returns the invoices that an undone restore has removed, and that the target lacks. Their
+   * {@code last_number_at_void} is that of the removal.
+   */
   List<Invoice> listEarlierRemoved() {
     return earlierRemoved.stream()
         .filter(invoice -> InvoiceStore.findInvoice(transaction, invoice.getNumber()) == null)
@@ -69,6 +72,7 @@ final class RemovedPeriods {
         removed.stream()
             .filter(
                 invoice -> invoice.hasUsageBeforeMillis() && invoice.getNumber() < lastKeptNumber)
+            .map(invoice -> earlierRemoved.contains(invoice) ? invoice : markRemoved(invoice))
             .toList();
     if (preceding.isEmpty()) {
       return;
@@ -94,6 +98,12 @@ final class RemovedPeriods {
         UndonePeriods.newBuilder().addAllPeriods(periods).build());
   }
 
+  private Invoice markRemoved(Invoice invoice) {
+    return invoice.toBuilder()
+        .setLastNumberAtVoid(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER))
+        .build();
+  }
+
   /** Omits the invoices from below feature level 4, whose versions are not known. */
   private List<UndonePeriods.Period> listPeriods(List<Invoice> invoices, boolean isKept) {
     List<UndonePeriods.Period> periods = new ArrayList<>();
@@ -105,7 +115,7 @@ final class RemovedPeriods {
                 .setInvoiceNumber(invoice.getNumber())
                 .setVersion(version)
                 .setBeforeMillis(invoice.getUsageBeforeMillis())
-                .setIsKept(isKept)
+                .setLastNumberAtRemoval(isKept ? 0 : invoice.getLastNumberAtVoid())
                 .build());
       }
     }

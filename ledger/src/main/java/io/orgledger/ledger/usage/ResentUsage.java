@@ -35,17 +35,26 @@ public final class ResentUsage {
 
   private static OptionalLong findBillingTime(
       UndonePeriods stored, long version, long eventMillis) {
-    long removedBeforeMillis = Long.MIN_VALUE;
-    for (Period period : stored.getPeriodsList()) {
-      if (period.getVersion() > version && eventMillis < period.getBeforeMillis()) {
-        return period.getIsKept() && eventMillis < removedBeforeMillis
-            ? OptionalLong.of(Math.max(period.getBeforeMillis() - 1, removedBeforeMillis))
-            : OptionalLong.empty();
-      }
-      if (!period.getIsKept()) {
-        removedBeforeMillis = Math.max(removedBeforeMillis, period.getBeforeMillis());
-      }
+    Period billing =
+        stored.getPeriodsList().stream()
+            .filter(
+                period -> period.getVersion() > version && eventMillis < period.getBeforeMillis())
+            .findFirst()
+            .orElse(null);
+    if (billing == null || billing.getLastNumberAtRemoval() != 0) {
+      return OptionalLong.empty();
     }
-    return OptionalLong.empty();
+    long removedBeforeMillis =
+        stored.getPeriodsList().stream()
+            .filter(
+                period ->
+                    period.getVersion() < billing.getVersion()
+                        && period.getLastNumberAtRemoval() >= billing.getInvoiceNumber())
+            .mapToLong(Period::getBeforeMillis)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return eventMillis < removedBeforeMillis
+        ? OptionalLong.of(Math.max(billing.getBeforeMillis() - 1, removedBeforeMillis))
+        : OptionalLong.empty();
   }
 }

@@ -35,20 +35,37 @@ public final class RestoredUsage {
   /** The latest end of a removed invoice's period. Its repetition must take no difference. */
   private long removedBeforeMillis = Long.MIN_VALUE;
 
+  private final Map<Long, Reservation> reservationsByNumber = new HashMap<>();
+
+  private record Reservation(Map<String, UsageSum> lines, long beforeMillis) {}
+
   public RestoredUsage(Transaction transaction) {
     this.transaction = transaction;
     returned = new ReturnedUsage(transaction);
     hasFormat1History = Format1History.hasEntries(transaction);
   }
 
-  /** Leaves the usage on the {@code lines} of a removed invoice unbilled. */
-  public void reserveLines(Map<String, UsageSum> lines, long beforeMillis) {
-    removedBeforeMillis = Math.max(removedBeforeMillis, beforeMillis);
+  /** Leaves the usage on the {@code lines} of the removed invoice {@code number} unbilled. */
+  public void reserveLines(long number, Map<String, UsageSum> lines, long beforeMillis) {
+    var reservation = new Reservation(lines, beforeMillis);
+    reservationsByNumber.put(number, reservation);
+    applyReservation(reservation);
     lines.forEach(
-        (meter, line) -> {
-          reservedMillisByMeter.merge(meter, line.latestMillis() + 1, Math::max);
-          getSums(unbilledSumsByMeter, meter).addAll(takeVoidedSums(meter, line));
-        });
+        (meter, line) -> getSums(unbilledSumsByMeter, meter).addAll(takeVoidedSums(meter, line)));
+  }
+
+  /** Lets later lines take the usage of {@code number}, which an earlier restore has removed. */
+  public void releaseLines(long number) {
+    reservationsByNumber.remove(number);
+    reservedMillisByMeter.clear();
+    removedBeforeMillis = Long.MIN_VALUE;
+    reservationsByNumber.values().forEach(this::applyReservation);
+  }
+
+  private void applyReservation(Reservation reservation) {
+    removedBeforeMillis = Math.max(removedBeforeMillis, reservation.beforeMillis);
+    reservation.lines.forEach(
+        (meter, line) -> reservedMillisByMeter.merge(meter, line.latestMillis() + 1, Math::max));
   }
 
   /** Makes the usage on the {@code lines} of a voided invoice available to later ones. */
