@@ -21,10 +21,12 @@ import java.util.List;
  *
  * @param skipsRound whether this is the result of {@link #toPredecessor}, so that the round after
  *     that of {@code head} is taken
+ * @param knownDeltas saved records of the round from an earlier read of its log, which the next
+ *     read need not fetch again
  */
-public record StoredHead(Head head, String etag, boolean skipsRound) {
+public record StoredHead(Head head, String etag, boolean skipsRound, List<Delta> knownDeltas) {
   public StoredHead(Head head, String etag) {
-    this(head, etag, /* skipsRound= */ false);
+    this(head, etag, /* skipsRound= */ false, List.of());
   }
 
   public static StoredHead decode(String key, Found found) throws CorruptObjectException {
@@ -38,11 +40,21 @@ public record StoredHead(Head head, String etag, boolean skipsRound) {
 
   /** Returns this head, once its key's creation marker is known to be stored. */
   public StoredHead withMarker() {
-    return withHead(head.toBuilder().setHasMarker(true).build());
+    return new StoredHead(
+        head.toBuilder().setHasMarker(true).build(), etag, skipsRound, knownDeltas);
   }
 
-  public StoredHead withHead(Head newHead) {
-    return new StoredHead(newHead, etag, skipsRound);
+  public StoredHead withKnownDeltas(List<Delta> deltas) {
+    return new StoredHead(head, etag, skipsRound, deltas);
+  }
+
+  /** Returns the size of the head and of its known deltas. */
+  public long getSizeBytes() {
+    long sizeBytes = head.getSerializedSize();
+    for (Delta delta : knownDeltas) {
+      sizeBytes += delta.getSerializedSize();
+    }
+    return sizeBytes;
   }
 
   /** Returns whether the round starts only with its log's acquire (safety rule 33). */
@@ -70,7 +82,8 @@ public record StoredHead(Head head, String etag, boolean skipsRound) {
             .clearPredecessorLogId()
             .build(),
         etag,
-        /* skipsRound= */ true);
+        /* skipsRound= */ true,
+        List.of());
   }
 
   /** Returns the last version of the snapshot. */
@@ -87,7 +100,7 @@ public record StoredHead(Head head, String etag, boolean skipsRound) {
 
   /** Returns the query for the records that follow this head's snapshot. */
   public RecordQuery getRecordQuery() {
-    return new RecordQuery(head.getKey(), head.getRound(), getBaseVersion(head));
+    return new RecordQuery(head.getKey(), head.getRound(), getBaseVersion(head), knownDeltas);
   }
 
   static long getBaseVersion(Head head) {

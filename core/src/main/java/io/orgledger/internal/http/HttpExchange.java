@@ -42,12 +42,20 @@ final class HttpExchange {
 
   private static final long EXPIRED_WRITE_TIMEOUT_MILLIS = 60_000;
 
+  enum Urgency {
+    ORDINARY,
+    /** Does not wait for a connection behind ordinary requests. */
+    URGENT,
+    /** Also has permits that no other request can take. */
+    COMMIT
+  }
+
   private final ContextInternal context;
   private final ConnectionPool connections;
   private final StoreDialect dialect;
   private final HostAddresses addresses;
   private final RequestLimiter limiter;
-  private final boolean isUrgent;
+  private final Urgency urgency;
   private final Promise<HttpReply> promise = Promise.promise();
   private final Promise<StoreConnection> lease = Promise.promise();
   private HostAddresses.@Nullable Attempt attempt;
@@ -71,13 +79,13 @@ final class HttpExchange {
       StoreDialect dialect,
       HostAddresses addresses,
       RequestLimiter limiter,
-      boolean isUrgent) {
+      Urgency urgency) {
     this.context = context;
     this.connections = connections;
     this.dialect = dialect;
     this.addresses = addresses;
     this.limiter = limiter;
-    this.isUrgent = isUrgent;
+    this.urgency = urgency;
   }
 
   /**
@@ -132,7 +140,7 @@ final class HttpExchange {
   private void sendHedge(OutgoingRequest signed, Object requestKey, long baseTimeoutMillis) {
     hedgeSender = null;
     HttpExchange hedge =
-        new HttpExchange(context, connections, dialect, addresses, limiter, isUrgent);
+        new HttpExchange(context, connections, dialect, addresses, limiter, urgency);
     hedge.isHedge = true;
     hedge
         .sendRequest(signed, requestKey, ByteString.EMPTY, baseTimeoutMillis)
@@ -165,7 +173,7 @@ final class HttpExchange {
     }
     attempt = started;
     InetAddress address = started.getAddress();
-    return limiter.acquirePermit(address, isUrgent, promise.future()).map(address);
+    return limiter.acquirePermit(address, urgency == Urgency.COMMIT, promise.future()).map(address);
   }
 
   private void acquireConnection(
@@ -183,7 +191,7 @@ final class HttpExchange {
         .onComplete(
             acquired -> writeRequest(acquired, head, body, expectsContinue, baseTimeoutMillis),
             promise::tryFail);
-    connections.acquireConnection(address, isUrgent, lease);
+    connections.acquireConnection(address, urgency != Urgency.ORDINARY, lease);
   }
 
   private void writeRequest(

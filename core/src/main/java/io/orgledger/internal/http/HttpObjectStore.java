@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.http.HttpExchange.Urgency;
 import io.orgledger.internal.http.StoreDialect.Call;
 import io.orgledger.internal.http.StoreDialect.FailureException;
 import io.orgledger.internal.loop.EventLoop;
@@ -207,7 +208,7 @@ public final class HttpObjectStore implements ObjectStore {
    */
   public CompletableFuture<Failed> announcePut(String name, long sizeBytes) {
     CompletableFuture<Failed> refusal = new CompletableFuture<>();
-    HttpExchange exchange = createExchange(/* isUrgent= */ false);
+    HttpExchange exchange = createExchange(Urgency.ORDINARY);
     context.runOnContext(
         unused -> {
           Call<PutResult> call = dialect.buildPut(name, ByteString.EMPTY, PutCondition.NONE);
@@ -235,8 +236,8 @@ public final class HttpObjectStore implements ObjectStore {
         .setHeader("Expect", "100-continue");
   }
 
-  private HttpExchange createExchange(boolean isUrgent) {
-    return new HttpExchange(context, connections, dialect, addresses, limiter, isUrgent);
+  private HttpExchange createExchange(Urgency urgency) {
+    return new HttpExchange(context, connections, dialect, addresses, limiter, urgency);
   }
 
   /**
@@ -268,7 +269,7 @@ public final class HttpObjectStore implements ObjectStore {
   private final class DialectTransport implements StoreDialect.Transport {
     @Override
     public Future<HttpReply> sendGet(OutgoingRequest signed) {
-      HttpExchange exchange = createExchange(/* isUrgent= */ true);
+      HttpExchange exchange = createExchange(Urgency.COMMIT);
       return exchange
           .sendRequest(signed, this, ByteString.EMPTY, OBJECT_TIMEOUT_MILLIS)
           .andThen(result -> exchange.finishAttempt(result.failed()));
@@ -297,7 +298,8 @@ public final class HttpObjectStore implements ObjectStore {
       this.request = request;
       this.hedgeKey = hedgeKey;
       this.callback = callback;
-      exchange = createExchange(request.isCommit());
+      Urgency urgency = request.hasUrgentCallback() ? Urgency.URGENT : Urgency.ORDINARY;
+      exchange = createExchange(request.isCommit() ? Urgency.COMMIT : urgency);
     }
 
     Future<T> sendCall(Call<T> call) {

@@ -90,19 +90,16 @@ public final class LogImage {
   }
 
   public @Nullable KeyListing findListing(String key) {
-    List<RecordFragment> fragments = getFragments(key);
-    return fragments.stream()
-        .max(PROGRESS_ORDER)
-        .map(
-            last ->
-                new KeyListing(
-                    key,
-                    last.round(),
-                    last.listing(),
-                    last.lastVersion(),
-                    last.nextDueMillis(),
-                    fragments.stream().mapToLong(RecordFragment::length).sum()))
-        .orElse(null);
+    RecordFragment last = null;
+    long runBytes = 0;
+    for (RecordFragment fragment : getFragments(key)) {
+      runBytes += fragment.length();
+      last = last == null || PROGRESS_ORDER.compare(fragment, last) > 0 ? fragment : last;
+    }
+    return last == null
+        ? null
+        : new KeyListing(
+            key, last.round(), last.listing(), last.lastVersion(), last.nextDueMillis(), runBytes);
   }
 
   /** Returns the keys that the log has a record of, including those that it has dropped. */
@@ -160,10 +157,17 @@ public final class LogImage {
             && listing.listing() == Listing.LISTING_RELEASED);
   }
 
+  /** {@code runId} must be that of a fragment of this image. */
+  RunDirectory getRun(long runId) {
+    return runs.stream().filter(run -> run.getRunId() == runId).findFirst().orElseThrow();
+  }
+
   List<RecordFragment> getFragments(String key) {
     List<RecordFragment> fragments = new ArrayList<>(rootFragments.getOrDefault(key, List.of()));
     long keyHash = Text.computeHash(key);
-    runs.forEach(run -> run.collectFragments(key, keyHash, fragments));
+    for (RunDirectory run : runs) {
+      run.collectFragments(key, keyHash, fragments);
+    }
     return fragments;
   }
 }

@@ -30,6 +30,7 @@ public final class LogReader {
   private final StoreClient store;
   private final StreamReader stream;
   private final IndexMemory indexMemory;
+  private final @Nullable RunCache runCache;
   private Map<Long, RunDirectory> runIndexes = new HashMap<>();
   private List<Consumer<Result>> nextReaders = new ArrayList<>();
 
@@ -82,10 +83,16 @@ public final class LogReader {
   }
 
   LogReader(long logId, StoreClient store, boolean requiresListing) {
-    this(logId, store, requiresListing, IndexMemory.UNLIMITED);
+    this(logId, store, requiresListing, IndexMemory.UNLIMITED, /* runCache= */ null);
   }
 
-  LogReader(long logId, StoreClient store, boolean requiresListing, IndexMemory indexMemory) {
+  LogReader(
+      long logId,
+      StoreClient store,
+      boolean requiresListing,
+      IndexMemory indexMemory,
+      @Nullable RunCache runCache) {
+    this.runCache = runCache;
     this.indexMemory = indexMemory;
     this.logId = logId;
     this.store = store;
@@ -311,7 +318,13 @@ public final class LogReader {
       long maxBytes,
       StoreClient recordStore,
       Consumer<Result> callback) {
-    RecordReads records = new RecordReads(logId, recordStore);
+    RunCache cache = runCache;
+    RangeReads.RangeSource ranges =
+        cache == null
+            ? RangeReads.RangeSource.of(recordStore)
+            : (runId, range, onRead) ->
+                cache.readRange(source.getRun(runId), range, recordStore, onRead);
+    RecordReads records = new RecordReads(new RangeReads(logId, ranges));
     queries.forEach(query -> records.addQuery(query, source.getFragments(query.key())));
     if (records.getSizeBytes() > maxBytes) {
       callback.accept(new TooLarge(source, records.getSizeBytes()));

@@ -27,6 +27,7 @@ public final class LogReaderCache {
   private final Map<Long, LogReader> pinnedReaders = new LinkedHashMap<>();
 
   private LogReader.IndexMemory indexMemory = LogReader.IndexMemory.UNLIMITED;
+  private @Nullable RunCache runCache;
 
   public LogReaderCache(StoreClient store, long maxBytes) {
     this(store, maxBytes, /* requiresListing= */ true);
@@ -62,6 +63,14 @@ public final class LogReaderCache {
         };
   }
 
+  /**
+   * Makes later readers fetch a run whole if many keys need it and {@code account} has the memory.
+   * The account and {@code scheduler} must end with the store client.
+   */
+  public void cacheRuns(MemoryBudget.Account account, Scheduler scheduler) {
+    runCache = new RunCache(scheduler, store, account);
+  }
+
   /** Evicts the least recently used images beyond the limit, but no reader that is loading. */
   private void evictImages() {
     long totalBytes = getUnpinnedBytes();
@@ -83,7 +92,7 @@ public final class LogReaderCache {
         totalBytes -= oldest.next().getMemoryBytes();
         oldest.remove();
       }
-      reader = new LogReader(logId, store, requiresListing, indexMemory);
+      reader = new LogReader(logId, store, requiresListing, indexMemory, runCache);
       readers.put(logId, reader);
     }
     return reader;

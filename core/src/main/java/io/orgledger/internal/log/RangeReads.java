@@ -5,6 +5,7 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import java.util.ArrayDeque;
@@ -18,27 +19,45 @@ final class RangeReads {
   private static final long MAX_RUNNING_GAP_BYTES = 1 << 20;
 
   private final long logId;
-  private final StoreClient store;
+  private final RangeSource source;
   private final Queue<Range> ranges = new ArrayDeque<>();
   private @Nullable String missingRunName;
   private @Nullable String failureReason;
   private int pendingCount;
   private long runningGapBytes;
 
+  interface RangeSource {
+    /** Reports {@code range} of a run as {@link Uploader#getContent} does. */
+    void readRange(long runId, GetRequest range, Consumer<GetResult> callback);
+
+    static RangeSource of(StoreClient store) {
+      return (runId, range, callback) -> Uploader.getContent(store::get, range, callback);
+    }
+  }
+
   interface RangeParser {
     void parseRange(String runName, ByteString bytes) throws CorruptObjectException;
   }
 
   private record Range(
-      String runName, long offset, long length, long gapBytes, RangeParser parser) {}
+      long runId, String runName, long offset, long length, long gapBytes, RangeParser parser) {}
 
   RangeReads(long logId, StoreClient store) {
+    this(logId, RangeSource.of(store));
+  }
+
+  RangeReads(long logId, RangeSource source) {
     this.logId = logId;
-    this.store = store;
+    this.source = source;
+  }
+
+  long getLogId() {
+    return logId;
   }
 
   void addRange(long runId, long offset, long length, long gapBytes, RangeParser parser) {
-    ranges.add(new Range(ObjectNames.getRunName(logId, runId), offset, length, gapBytes, parser));
+    ranges.add(
+        new Range(runId, ObjectNames.getRunName(logId, runId), offset, length, gapBytes, parser));
   }
 
   /** Reads and parses every range, and then runs exactly one of the callbacks. */
@@ -70,8 +89,8 @@ final class RangeReads {
         continue;
       }
       runningGapBytes += range.gapBytes();
-      Uploader.getContent(
-          store::get,
+      source.readRange(
+          range.runId(),
           GetRequest.ofRange(range.runName(), range.offset(), (int) range.length()),
           result -> {
             if (result instanceof Found found) {

@@ -45,16 +45,22 @@ final class RecordReads {
   }
 
   RecordReads(long logId, StoreClient store) {
-    this.logId = logId;
-    reads = new RangeReads(logId, store);
+    this(new RangeReads(logId, store));
+  }
+
+  /** {@code reads} must have no ranges yet. */
+  RecordReads(RangeReads reads) {
+    logId = reads.getLogId();
+    this.reads = reads;
   }
 
   void addQuery(RecordQuery query, List<RecordFragment> fragments) {
-    List<Delta> deltas = new ArrayList<>();
+    List<Delta> deltas = new ArrayList<>(query.knownDeltas());
     deltasByKey.put(query.key(), deltas);
+    long knownVersion = query.getKnownVersion();
     for (RecordFragment fragment : fragments) {
       long version = fragment.lastVersion();
-      if (fragment.round() != query.round() || version <= query.afterVersion()) {
+      if (fragment.round() != query.round() || version <= knownVersion) {
         continue;
       }
       if (fragment.encodedDelta() != null) {

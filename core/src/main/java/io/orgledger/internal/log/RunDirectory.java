@@ -7,7 +7,6 @@ import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.RunIndex;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectFormat;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +56,19 @@ final class RunDirectory {
     return index.getKeys().size() + (long) ENTRY_HEAP_BYTES * index.getKeyHashesCount();
   }
 
+  long getRunId() {
+    return runId;
+  }
+
+  /** Returns the offset of the first record, which follows the index. */
+  long getRecordOffset() {
+    return recordOffsets[0];
+  }
+
+  long getRecordBytes() {
+    return recordOffsets[recordOffsets.length - 1] - recordOffsets[0];
+  }
+
   Stream<ByteString> streamEncodedKeys() {
     return IntStream.range(0, index.getKeyHashesCount()).mapToObj(this::getEncodedKey);
   }
@@ -71,13 +83,23 @@ final class RunDirectory {
     return index.getKeys().substring(keyOffsets[entry], keyOffsets[entry + 1]);
   }
 
-  void collectFragments(String key, long keyHash, List<RecordFragment> fragments) {
-    int entry = Collections.binarySearch(index.getKeyHashesList(), keyHash);
-    while (entry > 0 && index.getKeyHashes(entry - 1) == keyHash) {
-      entry--;
+  /** Returns the first entry whose hash is at least {@code keyHash}, without boxing any hash. */
+  private int findFirstEntry(long keyHash) {
+    int low = 0;
+    for (int high = index.getKeyHashesCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (index.getKeyHashes(middle) < keyHash) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    for (;
-        entry >= 0 && entry < index.getKeyHashesCount() && index.getKeyHashes(entry) == keyHash;
+    return low;
+  }
+
+  void collectFragments(String key, long keyHash, List<RecordFragment> fragments) {
+    for (int entry = findFirstEntry(keyHash);
+        entry < index.getKeyHashesCount() && index.getKeyHashes(entry) == keyHash;
         entry++) {
       if (getEncodedKey(entry).toStringUtf8().equals(key)) {
         fragments.add(

@@ -26,24 +26,25 @@ public record StoreRequest(Method method, String name, ObjectKind kind) {
   /**
    * Returns whether the result overtakes the protocol thread's queued events. A peer handshake, and
    * so the first ping of a connection, waits for the read of a peer key, and a zonal slot can wait
-   * for the read of a marker.
+   * for the read of a marker. The reads of a seal must not queue behind the prefetches that wait
+   * for that seal.
    */
   public boolean hasUrgentCallback() {
-    return isCommit()
+    return (method != Method.DELETE && (kind == ObjectKind.ROOT || kind == ObjectKind.SLOT))
         || (method == Method.GET
             && (kind == ObjectKind.PEER_KEY || kind == ObjectKind.ZONAL_MARKER));
   }
 
   /**
-   * Returns whether this may be a step of a seal, a recovery or a takeover. Each of those makes
-   * several requests in sequence, so its results precede the queued events too, but not the urgent
-   * ones (journal/decisions/ownership/saturated-survivors.md).
+   * Returns whether this may be a step of a recovery or a takeover. Each of those makes several
+   * requests in sequence, so its results precede the queued events too, but not the urgent ones
+   * (journal/decisions/ownership/saturated-survivors.md).
    */
   public boolean isFailoverStep() {
     return switch (kind) {
-      case ROOT, SLOT, HEAD -> method != Method.DELETE;
+      case HEAD -> method != Method.DELETE;
       case RUN, CREATION_MARKER -> method == Method.GET;
-      case PAGE, ZONAL_MARKER, LOG_OTHER, PEER_KEY, PROBE, OTHER -> false;
+      case ROOT, SLOT, PAGE, ZONAL_MARKER, LOG_OTHER, PEER_KEY, PROBE, OTHER -> false;
     };
   }
 }

@@ -57,6 +57,9 @@ final class LogRecovery {
   /** Bounds the length of one event. */
   private static final int SLICE_KEY_COUNT = 1024;
 
+  /** On a saturated core each further event takes 20 to 70 ms, and all successors wait for it. */
+  private static final int AWAITED_SLICE_KEY_COUNT = 4096;
+
   /** An entry with its key, and its nodes in a map and a set. */
   private static final int ENTRY_HEAP_BYTES = 200;
 
@@ -65,6 +68,9 @@ final class LogRecovery {
 
   /** Just after a seal, the takeovers that writes wait for need the CPU more than the history. */
   private static final long ARCHIVE_DELAY_NANOS = SECONDS.toNanos(2);
+
+  /** Bounds the time for which the first offers yield to the takeovers that requests wait for. */
+  private static final long MAX_YIELD_NANOS = SECONDS.toNanos(1);
 
   private final long logId;
 
@@ -91,9 +97,7 @@ final class LogRecovery {
   private final LongPredicate admission;
 
   /** The keys to offer, in the order of the runs, so that a batch is one range of each run. */
-  private final TreeSet<Entry> waitingEntries =
-      new TreeSet<>(
-          Comparator.comparingLong((Entry entry) -> entry.keyHash).thenComparing(Entry::getKey));
+  private final TreeSet<Entry> waitingEntries = new TreeSet<>(Entry::compareByRunOrder);
 
   /** The keys that no other log is known to list. */
   private final Map<ByteString, Entry> entriesByKey = new LinkedHashMap<>();
@@ -105,6 +109,7 @@ final class LogRecovery {
   private boolean isAdmitted;
   private boolean isArchiveStarted;
   private boolean closed;
+  private boolean areOffersAwaited;
 
   /** The view in which each outstanding offer's successor is the target of its key. */
   private View offeredView = View.EMPTY;
@@ -157,6 +162,12 @@ final class LogRecovery {
       return encodedKey.toStringUtf8();
     }
 
+    int compareByRunOrder(Entry other) {
+      return keyHash != other.keyHash || equals(other)
+          ? Long.compare(keyHash, other.keyHash)
+          : getKey().compareTo(other.getKey());
+    }
+
     RecordQuery createQuery() {
       return new RecordQuery(getKey(), round, 0);
     }
@@ -197,7 +208,7 @@ final class LogRecovery {
             scheduler,
             OfferRetransmitter.QUEUED_OFFER_TIMEOUT_NANOS,
             this::isUrgent,
-            entry -> sendOffer(entry, null));
+            this::sendWithoutRecords);
   }
 
   /**
@@ -205,6 +216,16 @@ final class LogRecovery {
    */
   boolean isStarting() {
     return image == null && scheduler.getNanos() - startNanos < LISTING_TIMEOUT_NANOS;
+  }
+
+  /** Sets whether takeovers wait for the offers, because they read no log themselves. */
+  void setOffersAwaited(boolean areOffersAwaited) {
+    this.areOffersAwaited = areOffersAwaited;
+  }
+
+  /** Returns whether the offers without a due timer may still wait for more urgent work. */
+  boolean mayYield() {
+    return !isInherited && !areOffersAwaited && scheduler.getNanos() - startNanos < MAX_YIELD_NANOS;
   }
 
   boolean hasWaitingKeys() {
@@ -321,7 +342,7 @@ final class LogRecovery {
               retirer.archiveDamagedLog(logId);
             }
             // Each successor then reads its own records, so a damaged one fails only its key.
-            batch.forEach(entry -> sendOffer(entry, null));
+            batch.forEach(this::sendWithoutRecords);
           }
           scheduler.schedule(FAILURE_PAUSE_NANOS, () -> phase = previousPhase);
         });
@@ -335,7 +356,7 @@ final class LogRecovery {
             () -> {
               if (reader.isFailing()) {
                 read.close();
-                finishStepInSlices(batch, slice -> slice.forEach(entry -> sendOffer(entry, null)));
+                finishStepInSlices(batch, slice -> slice.forEach(this::sendWithoutRecords));
               } else {
                 abandonReadIfFailing(batch, read);
               }
@@ -380,7 +401,8 @@ final class LogRecovery {
   }
 
   private <T> void finishStepInSlices(List<T> items, Consumer<List<T>> sliceHandler) {
-    int sliceSize = Math.min(items.size(), SLICE_KEY_COUNT);
+    int sliceSize =
+        Math.min(items.size(), areOffersAwaited ? AWAITED_SLICE_KEY_COUNT : SLICE_KEY_COUNT);
     sliceHandler.accept(items.subList(0, sliceSize));
     if (sliceSize < items.size()) {
       scheduler.scheduleUrgently(
@@ -460,21 +482,32 @@ final class LogRecovery {
       retireLog(records.image());
     } else {
       // Each successor then gets its offers in one message.
+      View sortedView = placement.getView();
       batch.forEach(entry -> entry.successorLogId = placement.findTargetLogId(entry.keyHash));
-      batch.sort(Comparator.comparingLong(entry -> entry.successorLogId));
-      finishStepInSlices(
-          batch,
-          slice ->
-              slice.forEach(
-                  entry ->
-                      sendOffer(
-                          entry, offersRecords(entry) ? records.getDeltas(entry.getKey()) : null)));
+      batch.sort((first, second) -> Long.compare(first.successorLogId, second.successorLogId));
+      finishStepInSlices(batch, slice -> sendSlice(slice, sortedView, records));
     }
   }
 
-  private void sendOffer(Entry entry, @Nullable List<Delta> deltas) {
+  /** The successors of {@code slice} are their targets in {@code sortedView}. */
+  private void sendSlice(List<Entry> slice, View sortedView, LogReader.Records records) {
+    requeueMovedKeys();
+    TargetChanges changes = placement.getView().compareTargets(sortedView);
+    for (Entry entry : slice) {
+      if (changes.hasOtherTarget(entry.keyHash, entry.successorLogId)) {
+        entry.successorLogId = placement.findTargetLogId(entry.keyHash);
+      }
+      sendOffer(entry, offersRecords(entry) ? records.getDeltas(entry.getKey()) : null);
+    }
+  }
+
+  private void sendWithoutRecords(Entry entry) {
     requeueMovedKeys();
     entry.successorLogId = placement.findTargetLogId(entry.keyHash);
+    sendOffer(entry, null);
+  }
+
+  private void sendOffer(Entry entry, @Nullable List<Delta> deltas) {
     retransmitter.startRepeats(entry);
     sender.sendOffer(
         entry.successorLogId, logId, entry.getKey(), entry.round, isUrgent(entry), deltas);

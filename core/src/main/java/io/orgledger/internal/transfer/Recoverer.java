@@ -43,6 +43,8 @@ final class Recoverer {
   /** The heap of the running recoveries at which further ones wait. */
   private final long maxMemoryBytes;
 
+  private final TransferScheduler transfers;
+  private final RoundReader roundReader;
   private final RecoveryFactory recoveryFactory;
   private final Map<Long, LogRecovery> recoveries = new LinkedHashMap<>();
 
@@ -66,12 +68,16 @@ final class Recoverer {
       KeyTable keys,
       LogReaderCache readers,
       long maxMemoryBytes,
+      TransferScheduler transfers,
+      RoundReader roundReader,
       RecoveryFactory recoveryFactory,
       LongFunction<DueKeyRecovery> dueKeyRecoveryFactory) {
     this.placement = placement;
     this.keys = keys;
     this.readers = readers;
     this.maxMemoryBytes = maxMemoryBytes;
+    this.transfers = transfers;
+    this.roundReader = roundReader;
     this.recoveryFactory = recoveryFactory;
     this.dueKeyRecoveryFactory = dueKeyRecoveryFactory;
   }
@@ -110,7 +116,9 @@ final class Recoverer {
             - recoveries.values().stream().mapToInt(LogRecovery::getOutstandingCount).sum();
     // With a cached image, proceed calls admitRecovery synchronously, which may remove the entry.
     for (LogRecovery recovery : List.copyOf(recoveries.values())) {
-      freeCount -= recovery.runNextStep(freeCount, keys.getTimeMillis());
+      recovery.setOffersAwaited(roundReader.exceedsLogLimit());
+      boolean isYielding = recovery.mayYield() && transfers.hasFailoverBacklog();
+      freeCount -= recovery.runNextStep(isYielding ? 0 : freeCount, keys.getTimeMillis());
     }
     updateDueKeyRecoveries(
         logIds.stream().filter(logId -> !recoveries.containsKey(logId)).toList());

@@ -58,7 +58,7 @@ final class RetainedOffers {
 
   void retainHead(@Nullable StoredHead stored) {
     head = stored;
-    long headBytes = stored == null ? 0 : stored.head().getSerializedSize();
+    long headBytes = stored == null ? 0 : stored.getSizeBytes();
     long offerBytes = offers.stream().mapToLong(Offer::getSerializedSize).sum();
     if (!permit.tryRetainBytes(headBytes + offerBytes)) {
       dropRecords();

@@ -100,14 +100,16 @@ final class RoundReader {
     return membership.getView().getSealedLogIds().contains(logId) && exceedsLogLimit(logId);
   }
 
-  /**
-   * Suspects count, since the seals of a mass failure arrive one by one. Each survivor would
-   * otherwise load the indexes of the first logs, for a few keys of each.
-   */
   private boolean exceedsLogLimit(long logId) {
-    if (logReaders.hasImage(logId)) {
-      return false;
-    }
+    return !logReaders.hasImage(logId) && exceedsLogLimit();
+  }
+
+  /**
+   * Returns whether takeovers wait for offers. Suspects count, since the seals of a mass failure
+   * arrive one by one. Each survivor would otherwise load the indexes of the first logs, for a few
+   * keys of each.
+   */
+  boolean exceedsLogLimit() {
     View view = membership.getView();
     int freeCount = maxDirectlyReadLogs - view.getSealedLogIds().size();
     return freeCount < 0

@@ -44,9 +44,6 @@ final class RoundStarter {
   /** After a crash only a put that seems lost is hedged, since the store is at its busiest. */
   private static final int CRASH_HEDGE_FACTOR = 5;
 
-  /** Bounds the work of {@link #foldRecords}, which takes one event. */
-  private static final int MAX_FOLDED_ITEM_BYTES = 128 << 10;
-
   private final Scheduler scheduler;
   private final LocalPlacement placement;
   private final LogWriter log;
@@ -187,25 +184,6 @@ final class RoundStarter {
     return keys.admitsRound(sizeBytes);
   }
 
-  /**
-   * Returns {@code stored} with {@code deltas} in its snapshot, or null if they leave a gap or
-   * either is large.
-   */
-  @Nullable StoredHead foldRecords(StoredHead stored, List<Delta> deltas) {
-    long itemBytes = deltas.stream().mapToLong(delta -> delta.getItems().size()).sum();
-    if (stored.head().getSnapshot().getBuffer().getSerializedSize() + itemBytes
-        > MAX_FOLDED_ITEM_BYTES) {
-      return null;
-    }
-    try {
-      Snapshot snapshot = stored.openState(stateStore, deltas).encodeSnapshot();
-      return stored.withHead(stored.head().toBuilder().setSnapshot(snapshot).build());
-    } catch (CorruptObjectException e) {
-      // A holder that still runs may have checkpointed since the head was read.
-      return null;
-    }
-  }
-
   /** Returns whether the heap fits a further key that a request waits for. */
   boolean admitsRequestedKey() {
     return keys.admitsKey(/* isUrgent= */ true);
@@ -317,14 +295,16 @@ final class RoundStarter {
     }
   }
 
-  /** Starts the reads of the request ids that {@code write} needs, if {@code stored} is small. */
+  /** Starts the reads of the request ids that {@code write} needs if its id is in no buffer. */
   void preloadRequestIds(StoredHead stored, Request write) {
     Snapshot snapshot = stored.head().getSnapshot();
-    if (snapshot.getIdRunsCount() == 0 || snapshot.getSerializedSize() > MAX_FOLDED_ITEM_BYTES) {
+    if (snapshot.getIdRunsCount() == 0) {
       return;
     }
+    Snapshot.Builder layout = snapshot.toBuilder();
+    layout.getBufferBuilder().clearItems().clearIds();
     try {
-      preloadRequestIds(stateStore.openState(stored.head().getKey(), snapshot), write);
+      preloadRequestIds(stateStore.openState(stored.head().getKey(), layout.build()), write);
     } catch (CorruptObjectException e) {
       // The replay reports it.
     }

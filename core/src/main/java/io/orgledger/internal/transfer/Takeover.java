@@ -296,6 +296,11 @@ final class Takeover {
     return state != State.IDLE && state != State.DEFERRED && state != State.FORWARDING;
   }
 
+  /** Returns whether calls wait here, and not at another replica. */
+  boolean hasCalls() {
+    return !calls.isEmpty();
+  }
+
   void addCall(Call call) {
     if (state == State.FORWARDING && placement.getView().isLive(holderLogId)) {
       activityNanos = scheduler.getNanos();
@@ -693,7 +698,7 @@ final class Takeover {
   private void readLog(StoredHead stored, boolean wasLive, long maxBytes) {
     transitionTo(State.READING);
     readLogId = stored.head().getLogId();
-    permit.setUnreservedStepBytes(stored.head().getSerializedSize());
+    permit.setUnreservedStepBytes(stored.getSizeBytes());
     Consumer<LogReader.Result> onRead =
         result -> {
           if (!(result instanceof LogReader.TooLarge large)) {
@@ -701,7 +706,7 @@ final class Takeover {
           } else if (large.image().hasRoundEnded(key, stored.head().getRound())
               || stored.head().getLogId() == placement.getLogId()) {
             reserveMemory(
-                stored.head().getSerializedSize() + large.sizeBytes(),
+                stored.getSizeBytes() + large.sizeBytes(),
                 () -> readLog(stored, wasLive, Long.MAX_VALUE));
           } else {
             // The round continues at its holder, so its records are not needed yet.
@@ -728,7 +733,7 @@ final class Takeover {
     } else if (logId == placement.getLogId()) {
       releaseAbandonedRound(stored, records);
     } else if (placement.getView().findMember(logId) != null) {
-      offers.retainHead(starter.foldRecords(stored, records.getDeltas(key)));
+      offers.retainHead(stored.withKnownDeltas(records.getDeltas(key)));
       if (wasLive && !placement.getView().isLive(logId) && !(calls.isEmpty() && offers.isEmpty())) {
         // The seal came after the read of the root.
         waitForPermit();

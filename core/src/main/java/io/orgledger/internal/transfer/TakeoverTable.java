@@ -1,5 +1,6 @@
 package io.orgledger.internal.transfer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -67,6 +68,9 @@ final class TakeoverTable implements Takeover.Host {
   private final Map<String, Takeover> takeovers = new LinkedHashMap<>();
   private final Set<String> prefetchedKeys = new HashSet<>();
 
+  /** The keys whose takeovers have had calls since the last tick. */
+  private final Set<String> awaitedKeys = new HashSet<>();
+
   /** The logs that hints have named, and that have answered no write as saved since. */
   private final Set<Long> suspectLogIds = new HashSet<>();
 
@@ -105,7 +109,12 @@ final class TakeoverTable implements Takeover.Host {
   }
 
   void addCall(Call call) {
-    getOrCreateTakeover(call.getKey()).addCall(call);
+    Takeover takeover = getOrCreateTakeover(call.getKey());
+    takeover.addCall(call);
+    if (takeover.hasCalls()) {
+      awaitedKeys.add(call.getKey());
+      transfers.setAwaitedKeyCount(awaitedKeys.size());
+    }
   }
 
   /** Takes {@code call} if this log will hold its key unless a head put is rejected. */
@@ -125,6 +134,7 @@ final class TakeoverTable implements Takeover.Host {
   /** After the log's close. A takeover then lasts only as long as its own timers and requests. */
   void discardTakeovers() {
     takeovers.clear();
+    awaitedKeys.clear();
   }
 
   boolean isWritingAnyHead() {
@@ -141,6 +151,8 @@ final class TakeoverTable implements Takeover.Host {
     suspectLogIds.removeIf(logId -> placement.getView().findMember(logId) == null);
     firstOfferNanosBySealedLog.keySet().retainAll(placement.getView().getSealedLogIds());
     List.copyOf(takeovers.values()).forEach(Takeover::runTick);
+    awaitedKeys.removeIf(key -> !requireNonNull(takeovers.get(key)).hasCalls());
+    transfers.setAwaitedKeyCount(awaitedKeys.size());
   }
 
   /** Only a bounded number of prefetches is unpaced: an overloaded fleet has many suspicions. */
@@ -272,6 +284,8 @@ final class TakeoverTable implements Takeover.Host {
   @Override
   public void onFinished(String key, @Nullable HeldKey held) {
     takeovers.remove(key);
+    awaitedKeys.remove(key);
+    transfers.setAwaitedKeyCount(awaitedKeys.size());
     prefetchHitCount.add(prefetchedKeys.remove(key) && held != null ? 1 : 0);
     if (held != null) {
       keyEntries.remove(key);

@@ -90,6 +90,8 @@ public final class TransferCoordinator implements LocalKeys {
     logReaders = new LogReaderCache(store, settings.maxLogBytes(), /* requiresListing= */ false);
     logReaders.limitIndexReads(
         budget.getAccount("log_indexes", MemoryBudget.Priority.LOAD, lifetime), scheduler);
+    logReaders.cacheRuns(
+        budget.getAccount("cached_runs", MemoryBudget.Priority.BACKGROUND, lifetime), scheduler);
     var corruption = new CorruptionReporter(metrics);
     transfers = new TransferScheduler(scheduler, metrics);
     var acknowledger = new OfferAcknowledger(scheduler, log, outbox);
@@ -198,6 +200,8 @@ public final class TransferCoordinator implements LocalKeys {
             keys,
             logReaders,
             budget.getWorkLimitBytes() / 4,
+            transfers,
+            reader,
             (logId, isInherited, logReader, admission) ->
                 new LogRecovery(
                     logId,

@@ -44,6 +44,9 @@ final class TransferScheduler {
    */
   private static final int SATURATED_PERMIT_COUNT = 32;
 
+  /** With requests for this many keys at once, a failover is limited by the CPU. */
+  private static final int BACKLOG_KEY_COUNT = 32;
+
   private static final long TIMED_PERMIT_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Work on a batch of keys. It may find that nothing is left to do. */
@@ -70,6 +73,7 @@ final class TransferScheduler {
   private int reservedPermitCount;
   private int requestPermitLimit = PERMIT_COUNT;
   private int reliefTaskCount;
+  private int awaitedKeyCount;
   private boolean isRecovering;
   private boolean isForcedByDeadline;
   private boolean dispatchScheduled;
@@ -123,6 +127,16 @@ final class TransferScheduler {
   /** While a log is sealed, its keys have no holder, so all permits are used whatever the load. */
   void setRecovering(boolean isRecovering) {
     this.isRecovering = isRecovering;
+  }
+
+  /** Sets the number of takeovers, queued or running, that requests wait for. */
+  void setAwaitedKeyCount(int awaitedKeyCount) {
+    this.awaitedKeyCount = awaitedKeyCount;
+  }
+
+  /** Returns whether work that no request waits for would delay the requests of a failover. */
+  boolean hasFailoverBacklog() {
+    return isRecovering && awaitedKeyCount >= BACKLOG_KEY_COUNT;
   }
 
   /** Returns whether the latest paced task has started at its deadline, without free CPU. */
@@ -268,7 +282,7 @@ final class TransferScheduler {
       return false;
     }
     pacer.setRelieving(reliefTaskCount > 0);
-    boolean hasPermit = pacer.hasPermit();
+    boolean hasPermit = pacer.hasPermit() && !hasFailoverBacklog();
     if (!hasPermit && scheduler.getNanos() - earliest.nanos() < 0) {
       return false;
     }

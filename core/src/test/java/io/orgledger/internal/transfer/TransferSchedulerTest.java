@@ -54,6 +54,21 @@ class TransferSchedulerTest {
   }
 
   @Test
+  void startsOnlyDueTasksWhileRequestsWaitForManyKeysOfASealedLog() {
+    transfers.setRecovering(true);
+    transfers.setAwaitedKeyCount(100);
+    transfers.submitWithDeadline(ofSeconds(30).toNanos(), createTask("idle"));
+    transfers.submitWithDeadline(ofMillis(500).toNanos(), createTask("due"));
+    scheduler.runFor(ofSeconds(1));
+    assertThat(startedTasks).containsExactly("due");
+
+    transfers.setAwaitedKeyCount(10);
+    scheduler.runFor(ofMillis(100));
+
+    assertThat(startedTasks).containsExactly("due", "idle");
+  }
+
+  @Test
   void startsOnlyRequestsWhileGrantsReserveAllPermits() {
     IntStream.range(0, TransferScheduler.PERMIT_COUNT).forEach(unused -> transfers.reservePermit());
     transfers.submitWithDeadline(0, createTask("due"));

@@ -176,6 +176,26 @@ class PrefetchScenarioTest {
   }
 
   @Test
+  void readsHeadAgainIfHolderCheckpointsAfterPrefetch() {
+    scenario.world.getNetwork().partition(List.of("a"), List.of("b", "c"));
+    Call call = scenario.submitWrite(entryPoint);
+    waitForPrefetch();
+    scenario.healAll();
+    scenario.waitForResponse(call);
+    long prefetchedPutCount = scenario.getHead().getPutCount();
+    while (scenario.getHead().getPutCount() == prefetchedPutCount) {
+      submitWrites(holder, Collections.nCopies(500, KEY)).forEach(scenario::waitForResponse);
+    }
+    long savedVersion = scenario.audit.getSavedVersion(KEY);
+    holder.getProcess().crash();
+
+    scenario.saveWrites(entryPoint, 1);
+
+    assertThat(successor.getMetric("takeover_prefetches_total")).isEqualTo(1);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(savedVersion + 1);
+  }
+
+  @Test
   void leavesKeyAtHolderThatRecovers() {
     long round = scenario.getHead().getRound();
     scenario.isolateReplica(holder);
