@@ -133,7 +133,8 @@ The journal records why the system is as it is: each problem, the options with t
 | [hot-keys](decisions/ownership/hot-keys.md) | Relays and pacing for the forwards of a hot key | Current; load-classes replaces the choice of relays |
 | [load-classes](decisions/ownership/load-classes.md) | Relays, streams and merges go to members with spare CPU; hot keys at 400 replicas | Current |
 | [dominant-keys](decisions/ownership/dominant-keys.md) | The busiest keys are pinned, and their holders select their successors | Current |
-| [withdrawal](decisions/ownership/withdrawal.md) | A replica with a backlog sheds HTTP requests before keys; stolen time in the simulator | Current |
+| [withdrawal](decisions/ownership/withdrawal.md) | A replica with a backlog sheds HTTP requests before keys; stolen time in the simulator | Its bounds are superseded by [yielding](decisions/ownership/yielding.md) |
+| [yielding](decisions/ownership/yielding.md) | One rule bounds withdrawals, weight reductions and voluntary seals by the peers' capacity | Current |
 | [weights](decisions/ownership/weights.md) | Weighted placement, and a slow replica that lowers its own weight | Extended by [withdrawal](decisions/ownership/withdrawal.md) and [dominant-keys](decisions/ownership/dominant-keys.md) |
 | [takeover-prefetch](decisions/ownership/takeover-prefetch.md) | Takeovers prefetch during the seal wait | Current |
 | [transfer-scheduler](decisions/ownership/transfer-scheduler.md) | Member states, and one scheduler for all moves | Current |

@@ -240,6 +240,9 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: membership
 
+- [A restart in a fleet of two skipped the join](fixed/membership/restart-among-two-skips-join.md)
+- [A shard that was slow for all sealed healthy replicas](fixed/membership/slow-shard-seals-healthy-replicas.md)
+- [A mild fault of most replicas moved all load to the rest](fixed/membership/mild-fault-seals-majority.md)
 - [Hundreds of simultaneous starts overloaded the first shard](fixed/membership/mass-start-overloads-first-shard.md)
 - [Large messages failed if a peer port accepted no new connection](fixed/membership/bulk-connection-fails-to-open.md)
 - [A rolling deploy failed writes on a slow peer link](fixed/membership/deploy-on-slow-peer-link.md)
@@ -380,6 +383,9 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ownership
 
+- [A dominant key lost its pin in a deploy](fixed/ownership/pin-expires-in-deploy.md)
+- [A joiner that was short of CPU never shed keys or requests](fixed/ownership/starved-joiner-never-sheds.md)
+- [The only replica stayed unready after it had shed weight](fixed/ownership/last-replica-stays-unready.md)
 - [An abandoned head put that landed late left its key without an owner](fixed/ownership/abandoned-head-put-leaves-no-owner.md)
 - [Carried writes of failing keys left a healthy key without an owner](fixed/ownership/carried-writes-block-takeovers.md)
 - [Failing head puts of four keys blocked every large takeover](fixed/ownership/failing-head-puts-block-takeovers.md)

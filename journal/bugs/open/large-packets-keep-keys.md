@@ -25,5 +25,5 @@ A process that stops during a probe, or a put that MinIO commits late, leaves 10
 **Tests.** `HealthTest.withdrawsReplicaWhoseLargeBodiesAreLost`, with three opposite cases after it. `servesEveryKeyWhileHeadsOfOneReplicaAreThrottled` and
 `relaysLargeWriteThatDirectLinkLoses` are expected failures.
 
-**A regression that stays.** A tester of the fix, a model, killed the last healthy peer of such a replica. Every write failed for 13 to 14 s, because a withdrawn replica has no failure detector, and keeps its fault for 12 s while it has peers.
-No fix was tried. It takes two faults and ends by itself, which the old bug did not (`HealthTest.rejoinsInTimeWhileLargeBodiesAreLostIfLastPeerIsKilled`, an expected failure).
+**A regression of that fix.** A tester, a model, killed the last healthy peer of such a replica. Every write failed for 13 to 14 s, because a withdrawn replica has no failure detector, and kept its fault for 12 s while it had peers.
+Those 12 s now need a peer that answers pings (`HealthTest.rejoinsInTimeWhileLargeBodiesAreLostIfLastPeerIsKilled`).

@@ -1,5 +1,6 @@
 package io.orgledger.internal.balance;
 
+import static io.orgledger.internal.balance.YieldRule.computeMedian;
 import static java.util.Objects.requireNonNull;
 
 import io.orgledger.internal.balance.WeightController.Decision;
@@ -57,6 +58,7 @@ public final class Advertiser {
   private final StolenTimeDetector stolenTime = new StolenTimeDetector();
   private final KeyPins pins = new KeyPins();
   private final WithdrawalController withdrawals = new WithdrawalController();
+  private final SealController seals = new SealController();
   private final Metrics.Counter forwardCount;
   private final Metrics.Counter withdrawalCount;
   private final Metrics.Counter assignmentCount;
@@ -65,6 +67,7 @@ public final class Advertiser {
   private @Nullable LoadSampler sampler;
   private @Nullable LoadReport load;
   private long logId;
+  private boolean hasFault;
   private int strainedPeriodCount;
   private long forwardsBeforePeriod;
   private long forwardsBeforePreviousPeriod;
@@ -120,6 +123,14 @@ public final class Advertiser {
     return weights.isWithdrawn();
   }
 
+  /**
+   * Returns whether the replica may give up its keys for the fault that {@link #onTick} has
+   * reported. Below feature level 3 no member reports its load, so the fault alone decides.
+   */
+  public boolean mayYieldForFault() {
+    return sampler == null || seals.isYielding();
+  }
+
   /** Must precede the state {@code DRAINING}, so that peers learn of both together. */
   public void onDrainStarting() {
     if (pins.hasDominantKey()) {
@@ -128,15 +139,34 @@ public final class Advertiser {
     }
   }
 
-  /** Publishes what has changed, which includes a new log and a rise of the feature level. */
-  public void onTick() {
+  /**
+   * Publishes what has changed, which includes a new log and a rise of the feature level.
+   *
+   * @param hasFault whether a peer would serve this replica's keys better
+   */
+  public void onTick(boolean hasFault) {
     if (!store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_3)) {
       return;
     }
     if (sampler == null) {
       sampler = new LoadSampler(scheduler, this::finishPeriod, this::withdrawIfUseful);
     }
+    this.hasFault = hasFault;
+    seals.onTick(hasFault, localMember.getMember().isLive());
     publishIfChanged();
+  }
+
+  private LoadClass selectLoadClass() {
+    LoadClass claim = weights.findClaim();
+    if (claim != null) {
+      return claim;
+    }
+    if (hasFault && seals.mayClaim()) {
+      return LoadClass.IMPAIRED;
+    }
+    return withdrawals.isWithdrawn()
+        ? LoadClass.WITHDRAWN
+        : stolenTime.isStolen() ? LoadClass.BUSY : loadClass;
   }
 
   private void publishIfChanged() {
@@ -153,9 +183,7 @@ public final class Advertiser {
             weight * weights.getFraction(),
             pins.getPinnedKeyHashes(),
             hotKeys,
-            withdrawals.isWithdrawn()
-                ? LoadClass.WITHDRAWN
-                : stolenTime.isStolen() ? LoadClass.BUSY : loadClass,
+            selectLoadClass(),
             pins.getAssignments());
     int revision = self.advertisement().revision();
     if (self.isLive() && !self.advertisement().equals(intended.withRevision(revision))) {
@@ -169,15 +197,17 @@ public final class Advertiser {
     forwardsBeforePeriod = forwardCount.getValue();
     RequestCounter.Rates rates =
         requests.finishPeriod(period.seconds(), HotKeySelector.MIN_RETAINED_REQUESTS_PER_SECOND);
-    WeightController.Fleet fleet = observer.describeFleet();
-    if (!fleet.peerLoads().isEmpty()) {
-      stolenTime.finishPeriod(period, fleet.computeMedian(LoadReport::getQueueDelayMicros));
+    YieldRule rule = observer.createYieldRule();
+    List<LoadReport> peerLoads = observer.listJoinedLoads();
+    if (!peerLoads.isEmpty()) {
+      stolenTime.finishPeriod(period, computeMedian(peerLoads, LoadReport::getQueueDelayMicros));
     }
     load =
         LoadReport.newBuilder()
             .setQueueDelayMicros(period.meanDelayMicros())
             .setStolenDelayMicros(stolenTime.getDelayMicros())
             .setCpuPercent(period.loadPercent())
+            .setForeignCpuPercent(period.loadPercent() - period.cpuPercent())
             .setRequestsPerSecond((int) rates.requestsPerSecond())
             .build();
     LoadClass previousClass = loadClass;
@@ -187,8 +217,8 @@ public final class Advertiser {
             ? loadClass
             : classifier.finishPeriod(
                 period,
-                fleet.computeMedian(LoadReport::getCpuPercent),
-                fleet.computeMedian(LoadReport::getQueueDelayMicros));
+                computeMedian(peerLoads, LoadReport::getCpuPercent),
+                computeMedian(peerLoads, LoadReport::getQueueDelayMicros));
     if (loadClass == LoadClass.BUSY && previousClass != LoadClass.BUSY) {
       weights.onBecameBusy();
     }
@@ -196,22 +226,32 @@ public final class Advertiser {
       withdrawIfUseful();
       withdrawals.extendWithdrawal();
     }
-    withdrawals.finishPeriod(fleet, observer.computeWithdrawnShare());
+    withdrawals.finishPeriod(rule);
+    seals.finishPeriod(hasFault, weights.getFraction(), rule);
     boolean isDelayed = period.isDelayed() || stolenTime.isStolen();
     pins.finishPeriod(
-        isAdapting() && !fleet.peerLoads().isEmpty() ? rates.busiestKeys() : List.of(),
-        fleet.computeMedian(LoadReport::getRequestsPerSecond),
+        mayPinKeys() ? rates.busiestKeys() : List.of(),
+        peerLoads.isEmpty()
+            ? KeyPins.UNKNOWN_RATE
+            : computeMedian(peerLoads, LoadReport::getRequestsPerSecond),
         isDelayed);
     if (isAdapting()) {
-      assignKeysIfStrained(isDelayed, period.loadPercent(), fleet);
-      adaptWeight(period, fleet);
+      assignKeysIfStrained(isDelayed, period.loadPercent(), rule);
+      adaptWeight(period, rule);
+    } else {
+      weights.skipPeriod();
     }
     hotKeys = hotKeySelector.selectKeys(rates.busiestKeys(), period, observer::isHotElsewhere);
     publishIfChanged();
   }
 
   private boolean isAdapting() {
-    return settings.weight().isAdaptive() && localMember.getMember().state() == Member.State.JOINED;
+    return settings.weight().isAdaptive()
+        && localMember.getMember().state().compareTo(Member.State.JOINED) <= 0;
+  }
+
+  private boolean mayPinKeys() {
+    return isAdapting() && localMember.getMember().state() == Member.State.JOINED;
   }
 
   private void withdrawIfUseful() {
@@ -219,9 +259,7 @@ public final class Advertiser {
         && !withdrawals.isWithdrawn()
         && forwardCount.getValue() - forwardsBeforePreviousPeriod >= MIN_WITHDRAWAL_FORWARD_COUNT
         && withdrawals.tryWithdraw(
-            observer.describeFleet(),
-            observer.computeWithdrawnShare(),
-            observer.countNeighborsWithBacklog())) {
+            observer.createYieldRule(), observer.countNeighborsWithBacklog())) {
       withdrawalCount.increment();
       weights.onLoadMoved();
       LOGGER.info(
@@ -231,13 +269,12 @@ public final class Advertiser {
     }
   }
 
-  private void assignKeysIfStrained(
-      boolean isDelayed, int loadPercent, WeightController.Fleet fleet) {
+  private void assignKeysIfStrained(boolean isDelayed, int loadPercent, YieldRule rule) {
     boolean isStrained = isDelayed || (isWithdrawn() && loadPercent > MAX_WITHDRAWN_LOAD_PERCENT);
-    strainedPeriodCount = isStrained && fleet.hasCalmPeers() ? strainedPeriodCount + 1 : 0;
+    strainedPeriodCount = isStrained && rule.hasCalmPeers() ? strainedPeriodCount + 1 : 0;
     if (strainedPeriodCount >= STRAINED_PERIOD_COUNT
         && pins.hasDominantKey()
-        && fleet.ownShare() <= MAX_ASSIGNING_SHARE) {
+        && rule.computeOwnShare() <= MAX_ASSIGNING_SHARE) {
       LoadClass maxClass = isDelayed ? LoadClass.NORMAL : LoadClass.SPARE;
       reportAssignments(pins.assignMovableKeys(observer.rankSuccessors(maxClass), isDelayed));
     }
@@ -258,15 +295,15 @@ public final class Advertiser {
   private void updateAssignments(Member member) {
     pins.closeAssignments(member);
     for (KeyAssignment assignment : member.advertisement().assignments()) {
-      if (assignment.logId() == logId && member.isLive() && isAdapting()) {
+      if (assignment.logId() == logId && member.isLive() && mayPinKeys()) {
         pins.adoptKey(assignment);
         weights.onLoadMoved();
       }
     }
   }
 
-  private void adaptWeight(LoadSampler.Period period, WeightController.Fleet fleet) {
-    Decision decision = weights.finishPeriod(period, fleet, pins.hasDominantKey());
+  private void adaptWeight(LoadSampler.Period period, YieldRule rule) {
+    Decision decision = weights.finishPeriod(period, rule, pins.hasDominantKey());
     double fraction = weights.getFraction();
     if (decision == Decision.KEEP) {
       return;
@@ -277,7 +314,7 @@ public final class Advertiser {
         settings.name(),
         Math.round(100 * fraction),
         period.meanDelayMicros(),
-        fleet.computeMedian(LoadReport::getQueueDelayMicros),
+        rule.computeMedian(LoadReport::getQueueDelayMicros),
         pins.getPinnedKeyHashes().size());
     if (decision == Decision.REDUCE_AND_SEAL) {
       sealLog.accept(

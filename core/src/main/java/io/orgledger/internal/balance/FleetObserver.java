@@ -7,20 +7,17 @@ import io.orgledger.internal.peer.MembershipSettings;
 import io.orgledger.internal.peer.Overlay;
 import io.orgledger.internal.peer.PeerLinks;
 import io.orgledger.internal.peer.TickClock;
-import io.orgledger.internal.placement.Advertisement;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LoadReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The load of the other members, from their advertisements and the acks of the overlay peers. */
 final class FleetObserver {
-  /** Cores that had lost half of their time had delays of about 5 ms. */
-  private static final int DELAY_MICROS_PER_PERCENT = 100;
-
   private final TickClock clock;
   private final MembershipSettings settings;
   private final LocalMember localMember;
@@ -55,7 +52,7 @@ final class FleetObserver {
         .filter(
             peer ->
                 peer.isPrimary()
-                    && isServingFully(peer)
+                    && hasWholeShare(peer)
                     && peer.advertisement().pinnedKeyHashes().isEmpty())
         .filter(peer -> peer.advertisement().loadClass().compareTo(maxClass) <= 0)
         .sorted(Comparator.comparing(peer -> peer.advertisement().loadClass()))
@@ -65,12 +62,11 @@ final class FleetObserver {
         .toList();
   }
 
-  /** A core that its host withholds looks idle, so its delay counts as load. */
   private int estimateLoadPercent(Member peer) {
     LoadReport load = links.getLink(peer).load;
     return load == null || load.getHasBacklog()
         ? Integer.MAX_VALUE
-        : load.getCpuPercent() + load.getStolenDelayMicros() / DELAY_MICROS_PER_PERCENT;
+        : YieldRule.estimateLoadPercent(load);
   }
 
   private boolean hasBacklog(Member peer) {
@@ -80,8 +76,13 @@ final class FleetObserver {
   }
 
   /** Returns whether the load of {@code peer} includes its share of all work. */
-  private static boolean isServingFully(Member peer) {
-    return peer.state() == Member.State.JOINED && !peer.advertisement().isShedding();
+  private static boolean hasWholeShare(Member peer) {
+    return peer.state() == Member.State.JOINED && !isYielding(peer);
+  }
+
+  private static boolean isYielding(Member peer) {
+    return peer.advertisement().isReduced()
+        || peer.advertisement().loadClass() == LoadClass.WITHDRAWN;
   }
 
   /** The ring neighbors are pinged often enough to show a backlog that has just begun. */
@@ -89,38 +90,31 @@ final class FleetObserver {
     return overlay.getNeighbors().stream().filter(this::hasBacklog).count();
   }
 
-  double computeWithdrawnShare() {
-    double totalWeight = 0;
-    double withdrawnWeight = 0;
-    for (Member member : table.getRing().values()) {
-      Advertisement advertisement = member.advertisement();
-      totalWeight += advertisement.configuredWeight();
-      withdrawnWeight += advertisement.isShedding() ? advertisement.configuredWeight() : 0;
-    }
-    return withdrawnWeight / totalWeight;
+  YieldRule createYieldRule() {
+    long logId = localMember.getMember().logId();
+    return new YieldRule(
+        logId,
+        settings.weight().configured(),
+        table.getMembers().stream()
+            .filter(member -> member.isPrimary() && member.logId() != logId)
+            .toList(),
+        listLoads(
+            peer ->
+                hasWholeShare(peer)
+                    || (peer.state() == Member.State.JOINING && !isYielding(peer))));
   }
 
-  WeightController.Fleet describeFleet() {
-    List<LoadReport> peerLoads =
-        overlay.getPeers().stream()
-            .filter(FleetObserver::isServingFully)
-            .map(peer -> links.getLink(peer).load)
-            .filter(Objects::nonNull)
-            .toList();
-    double totalWeight = settings.weight().configured();
-    double shedWeight = 0;
-    for (Member member : table.getRing().values()) {
-      if (member.state() == Member.State.JOINED
-          && member.logId() != localMember.getMember().logId()) {
-        totalWeight += member.advertisement().configuredWeight();
-        shedWeight += member.advertisement().configuredWeight() - member.advertisement().weight();
-      }
-    }
-    return new WeightController.Fleet(
-        peerLoads,
-        settings.weight().configured() / totalWeight,
-        shedWeight / totalWeight,
-        table.getMembers().size() > table.getRing().size());
+  /** Returns the loads that this replica compares its own with. */
+  List<LoadReport> listJoinedLoads() {
+    return listLoads(FleetObserver::hasWholeShare);
+  }
+
+  private List<LoadReport> listLoads(Predicate<Member> filter) {
+    return overlay.getPeers().stream()
+        .filter(filter)
+        .map(peer -> links.getLink(peer).load)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   boolean isHotElsewhere(long keyHash) {

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
  */
 final class KeyPins {
   static final int MAX_PIN_COUNT = 4;
+  static final int UNKNOWN_RATE = -1;
   private static final int DOMINANT_RATE_FACTOR = 2;
 
   /**
@@ -100,12 +101,14 @@ final class KeyPins {
                 && member.advertisement().pinsKey(assignment.keyHash()));
   }
 
+  /** With {@link #UNKNOWN_RATE} as the peers' rate, no key is pinned, and busy keys stay pinned. */
   void finishPeriod(List<KeyRate> busiestKeys, int peerRequestsPerSecond, boolean isDelayed) {
     periodCount++;
     expiryPeriodsByAssignment.values().removeIf(expiryPeriod -> periodCount >= expiryPeriod);
     openAssignments.retainAll(expiryPeriodsByAssignment.keySet());
     for (KeyRate key : busiestKeys) {
-      if (key.requestsPerSecond() > DOMINANT_RATE_FACTOR * peerRequestsPerSecond) {
+      if (peerRequestsPerSecond != UNKNOWN_RATE
+          && key.requestsPerSecond() > DOMINANT_RATE_FACTOR * peerRequestsPerSecond) {
         addPin(key.keyHash(), new Pin(/* wasAssigned= */ false, 0, periodCount));
       }
       Pin pin = pinsByKeyHash.get(key.keyHash());

@@ -1,17 +1,16 @@
 package io.orgledger.internal.balance;
 
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.proto.LoadReport;
-import java.util.List;
-import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which fraction of its configured weight a replica advertises, once a second.
  *
- * <p>The fraction falls while the replica's queueing delay is far above its peers', they have CPU
- * for its keys, and the fleet has shed less than an eighth of its weight. An overload of the whole
- * fleet therefore moves no key. The fraction rises in small steps while the delay is like theirs,
- * and stays between those two bounds. Each rise that ends in another overload doubles the wait
- * before the next.
+ * <p>The fraction falls while the replica's queueing delay is far above its peers', as far as the
+ * {@link YieldRule} allows. An overload of the whole fleet therefore moves no key. The fraction
+ * rises in small steps while the delay is like theirs, and stays between those two bounds. Each
+ * rise that ends in another overload doubles the wait before the next.
  *
  * <p>A replica with a standing backlog and little CPU time is <em>starved</em>. It would never
  * reach the messages of a handoff, so it takes the lowest fraction and seals its log. See
@@ -30,9 +29,6 @@ final class WeightController {
   private static final int LOW_DELAY_MICROS = 2_000;
   private static final int SATURATED_DELAY_MICROS = 100_000;
   private static final int MIN_DELAY_RATIO = 4;
-  private static final int MAX_PEER_DELAY_MICROS = 10_000;
-  private static final int MAX_PEER_CPU_PERCENT = 80;
-  private static final double MAX_SHED_SHARE = 1.0 / 8;
 
   /** Few members can have a dominant key, so even busy peers can take the other keys of those. */
   private static final double MAX_NEGLIGIBLE_SHARE = 1.0 / 32;
@@ -47,6 +43,12 @@ final class WeightController {
   private static final int LASTING_PERIOD_COUNT = 20;
 
   private static final int STARVED_PERIOD_COUNT = 2;
+
+  /** Replaces that beside compilation or a recovery, whose single events can take seconds. */
+  private static final int BUSY_STARVED_PERIOD_COUNT = 5;
+
+  /** A claim precedes its reduction by this many periods, in which the others' claims arrive. */
+  private static final int CLAIM_PERIOD_COUNT = OVERLOADED_PERIOD_COUNT - 1;
 
   /** Moving the keys of a reduction causes delay too. */
   private static final int SETTLING_PERIOD_COUNT = 4;
@@ -71,44 +73,7 @@ final class WeightController {
   private int waitPeriodCount = MIN_WAIT_PERIOD_COUNT;
   private long periodsSinceChange = MAX_WAIT_PERIOD_COUNT;
   private boolean wasLastChangeIncrease;
-
-  /**
-   * The fleet as this replica sees it.
-   *
-   * @param peerLoads of joined peers with their full weights
-   * @param ownShare this replica's configured weight, as a share of that of all members
-   * @param shedShare the share of that weight which the other members have shed
-   * @param isRecovering whether a sealed log is not retired yet
-   */
-  record Fleet(
-      List<LoadReport> peerLoads, double ownShare, double shedShare, boolean isRecovering) {
-    /** Those peers would shed in the same second, before any sees the others' weights. */
-    boolean hasManyOverloadedPeers() {
-      return peerLoads.stream()
-              .filter(load -> load.getQueueDelayMicros() > 2 * MAX_PEER_DELAY_MICROS)
-              .count()
-          > peerLoads.size() * MAX_SHED_SHARE;
-    }
-
-    boolean hasDelayedPeers() {
-      return computeMedian(LoadReport::getQueueDelayMicros) > MAX_PEER_DELAY_MICROS;
-    }
-
-    /** Returns whether a delay of this replica is its own, and not the fleet's. */
-    boolean hasCalmPeers() {
-      return !peerLoads.isEmpty() && !hasDelayedPeers();
-    }
-
-    double computeShedShare(double ownFraction) {
-      return shedShare + ownShare * (1 - ownFraction);
-    }
-
-    /** Returns the peers' upper median; 0 without peers. */
-    int computeMedian(ToIntFunction<LoadReport> field) {
-      int[] values = peerLoads.stream().mapToInt(field).sorted().toArray();
-      return values.length == 0 ? 0 : values[values.length / 2];
-    }
-  }
+  private @Nullable LoadClass claim;
 
   /** The result of one period. */
   enum Decision {
@@ -130,6 +95,11 @@ final class WeightController {
     return isWithdrawn;
   }
 
+  /** Returns the claim for a reduction that is about to be due, or null. */
+  @Nullable LoadClass findClaim() {
+    return claim;
+  }
+
   /** Postpones a reduction, since the work that moves without keys leaves first. */
   void onBecameBusy() {
     reliefEndPeriod = periodCount + RELIEF_PERIOD_COUNT;
@@ -144,23 +114,33 @@ final class WeightController {
    * A replica that {@code hasDominantKey} serves more than its peers, so it is not starved. If it
    * is saturated, it withdraws with its first reduction.
    */
-  Decision finishPeriod(LoadSampler.Period period, Fleet fleet, boolean hasDominantKey) {
-    int delayMicros = period.meanDelayMicros();
+  Decision finishPeriod(LoadSampler.Period period, YieldRule rule, boolean hasDominantKey) {
     periodCount++;
     periodsSinceChange++;
-    int peerDelayMicros = fleet.computeMedian(LoadReport::getQueueDelayMicros);
+    claim = null;
+    if (fraction < 1 && rule.computeUnreducedWeight() <= MIN_FRACTION * rule.weight()) {
+      // No member has a larger share of the keys, so this replica must take the requests too.
+      return increaseFraction(1);
+    }
+    int delayMicros = period.meanDelayMicros();
+    int peerDelayMicros = rule.computeMedian(LoadReport::getQueueDelayMicros);
     boolean isSaturated = delayMicros >= SATURATED_DELAY_MICROS;
     boolean isFlooded = hasDominantKey && isSaturated;
-    boolean ignoresPeerLoad = isFlooded && fleet.ownShare() <= MAX_NEGLIGIBLE_SHARE;
-    boolean isOverloaded =
-        periodCount > WARM_UP_PERIOD_COUNT
-            && !fleet.peerLoads().isEmpty()
-            && !fleet.isRecovering()
-            && (ignoresPeerLoad || (!fleet.hasManyOverloadedPeers() && !fleet.hasDelayedPeers()))
+    boolean ignoresPeerLoad = isFlooded && rule.computeOwnShare() <= MAX_NEGLIGIBLE_SHARE;
+    boolean isSlow =
+        (ignoresPeerLoad ? !rule.peerLoads().isEmpty() : rule.hasCalmPeers())
             && period.isDelayed()
             && delayMicros > MIN_DELAY_RATIO * peerDelayMicros;
+    // Such work explains a delay, but not a lack of CPU time.
+    boolean hasTransientWork = periodCount <= WARM_UP_PERIOD_COUNT || rule.isRecovering();
+    boolean isStarved =
+        isSlow
+            && period.minDelayMicros() >= SATURATED_DELAY_MICROS
+            && period.isShortOfCpu()
+            && !hasDominantKey;
+    boolean isOverloaded = isSlow && (!hasTransientWork || period.isShortOfCpu());
     boolean isCalm =
-        fleet.peerLoads().isEmpty()
+        rule.peerLoads().isEmpty()
             || delayMicros <= Math.max(LOW_DELAY_MICROS, 2 * peerDelayMicros);
     overloadedPeriodCount =
         isOverloaded
@@ -171,24 +151,26 @@ final class WeightController {
     // One late period, as with a garbage collection, must not restart a wait of many minutes.
     calmPeriodCount =
         isCalm ? calmPeriodCount + 1 : Math.max(0, calmPeriodCount - STEP_PERIOD_COUNT);
-    boolean isStarved =
-        isOverloaded
-            && period.minDelayMicros() >= SATURATED_DELAY_MICROS
-            && period.isShortOfCpu()
-            && !hasDominantKey;
     starvedPeriodCount = isStarved ? starvedPeriodCount + 1 : 0;
-    if (starvedPeriodCount >= STARVED_PERIOD_COUNT
-        && overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT
-        && fraction > MIN_FRACTION
-        && isWithinShedLimit(MIN_FRACTION, fleet)) {
-      reduceFraction(MIN_FRACTION);
-      return Decision.REDUCE_AND_SEAL;
+    boolean isFirst = fraction == 1 && !hasDominantKey;
+    if (isStarved && fraction > MIN_FRACTION) {
+      claim = LoadClass.STARVED;
+      boolean isDue =
+          starvedPeriodCount
+                  >= (hasTransientWork ? BUSY_STARVED_PERIOD_COUNT : STARVED_PERIOD_COUNT)
+              && overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT;
+      if (isDue && rule.mayYield(LoadClass.STARVED, fraction - MIN_FRACTION)) {
+        reduceFraction(MIN_FRACTION);
+        return Decision.REDUCE_AND_SEAL;
+      }
+    } else if (isOverloaded && fraction > MIN_FRACTION) {
+      boolean isNearlyLasting = lastingPeriodCount >= LASTING_PERIOD_COUNT - CLAIM_PERIOD_COUNT;
+      claim = isSaturated || !isFirst || isNearlyLasting ? LoadClass.IMPAIRED : null;
     }
     if (overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT && fraction > MIN_FRACTION) {
       boolean isSettling =
           !wasLastChangeIncrease
               && periodsSinceChange < OVERLOADED_PERIOD_COUNT + SETTLING_PERIOD_COUNT;
-      boolean isFirst = fraction == 1 && !hasDominantKey;
       boolean isSevere = isSaturated || (isFirst && period.isShortOfCpu());
       double factor = isFlooded ? WITHDRAWAL_FRACTION : isSevere ? 1.0 / 4 : 1.0 / 2;
       double newFraction = Math.max(MIN_FRACTION, fraction * factor);
@@ -196,8 +178,9 @@ final class WeightController {
       if (((isSettling || mayBeTransient) && !isSaturated)
           || (periodCount < reliefEndPeriod && !hasDominantKey)
           || periodCount < moveEndPeriod
-          || !isWithinShedLimit(newFraction, fleet)
-          || !(ignoresPeerLoad || havePeersSpareCpu(newFraction, fleet))) {
+          || !(ignoresPeerLoad
+              ? rule.isWithinShare(LoadClass.IMPAIRED)
+              : rule.mayYield(LoadClass.IMPAIRED, fraction - newFraction))) {
         return Decision.KEEP;
       }
       reduceFraction(newFraction);
@@ -207,7 +190,16 @@ final class WeightController {
         || calmPeriodCount < (wasLastChangeIncrease ? STEP_PERIOD_COUNT : waitPeriodCount)) {
       return Decision.KEEP;
     }
-    fraction = Math.min(1, fraction * INCREASE_FACTOR);
+    return increaseFraction(Math.min(1, fraction * INCREASE_FACTOR));
+  }
+
+  /** Ends the claim of a replica that is fenced or drains. */
+  void skipPeriod() {
+    claim = null;
+  }
+
+  private Decision increaseFraction(double newFraction) {
+    fraction = newFraction;
     isWithdrawn &= fraction < 1;
     recordChange(/* isIncrease= */ true);
     return Decision.INCREASE;
@@ -225,20 +217,10 @@ final class WeightController {
     recordChange(/* isIncrease= */ false);
   }
 
-  /** One member may exceed the limit, since it is a third of a small fleet. */
-  private static boolean isWithinShedLimit(double newFraction, Fleet fleet) {
-    return fleet.shedShare() == 0 || fleet.computeShedShare(newFraction) <= MAX_SHED_SHARE;
-  }
-
-  private boolean havePeersSpareCpu(double newFraction, Fleet fleet) {
-    double growthFactor =
-        (1 - fleet.computeShedShare(fraction)) / (1 - fleet.computeShedShare(newFraction));
-    return fleet.computeMedian(LoadReport::getCpuPercent) * growthFactor <= MAX_PEER_CPU_PERCENT;
-  }
-
   private void recordChange(boolean isIncrease) {
     wasLastChangeIncrease = isIncrease;
     periodsSinceChange = 0;
+    claim = null;
     overloadedPeriodCount = 0;
     calmPeriodCount = 0;
   }

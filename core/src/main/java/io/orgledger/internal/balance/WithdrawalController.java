@@ -1,6 +1,6 @@
 package io.orgledger.internal.balance;
 
-import io.orgledger.internal.proto.LoadReport;
+import io.orgledger.internal.placement.LoadClass;
 
 /**
  * Decides when a replica with a backlog asks its load balancer for no requests, and keeps its keys.
@@ -17,16 +17,8 @@ final class WithdrawalController {
   /** A smaller fleet has no withdrawal, since the other members would get too many requests. */
   private static final double MAX_OWN_SHARE = 1.0 / 8;
 
-  /** A sixth of the reference machines lost much of their CPU time at once. */
-  private static final double MAX_WITHDRAWN_SHARE = 1.0 / 5;
-
-  private static final double MAX_RETAINED_WITHDRAWN_SHARE = 1.0 / 4;
-
-  /** Of four. The gossiped share is too late for an overload that reaches all members at once. */
+  /** Of four. A withdrawal does not wait for a claim to spread, so backlogs stand for claims. */
   private static final int MAX_BACKLOGGED_NEIGHBOR_COUNT = 1;
-
-  private static final int MAX_PEER_CPU_PERCENT = 70;
-  private static final int MAX_RETAINED_PEER_CPU_PERCENT = 75;
 
   private int durationPeriodCount = MIN_PERIOD_COUNT;
   private int remainingPeriodCount;
@@ -39,17 +31,12 @@ final class WithdrawalController {
   /**
    * Withdraws unless the peers have a backlog too, or cannot take the requests. A backlog soon
    * after a return doubles the duration.
-   *
-   * @param withdrawnShare of the members that get no requests, by their configured weights
    */
-  boolean tryWithdraw(
-      WeightController.Fleet fleet, double withdrawnShare, long backloggedNeighborCount) {
+  boolean tryWithdraw(YieldRule rule, long backloggedNeighborCount) {
     if (isWithdrawn()
         || backloggedNeighborCount > MAX_BACKLOGGED_NEIGHBOR_COUNT
-        || !fleet.hasCalmPeers()
-        || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_PEER_CPU_PERCENT
-        || fleet.ownShare() > MAX_OWN_SHARE
-        || withdrawnShare + fleet.ownShare() > MAX_WITHDRAWN_SHARE) {
+        || rule.computeOwnShare() > MAX_OWN_SHARE
+        || !rule.mayYield(LoadClass.WITHDRAWN, /* fraction= */ 1)) {
       return false;
     }
     durationPeriodCount =
@@ -67,17 +54,9 @@ final class WithdrawalController {
     }
   }
 
-  /**
-   * Ends the withdrawal early if the peers are delayed or busy, or too many members have withdrawn
-   * at once.
-   */
-  void finishPeriod(WeightController.Fleet fleet, double withdrawnShare) {
+  void finishPeriod(YieldRule rule) {
     if (isWithdrawn()) {
-      boolean isNeeded =
-          fleet.hasDelayedPeers()
-              || fleet.computeMedian(LoadReport::getCpuPercent) > MAX_RETAINED_PEER_CPU_PERCENT
-              || withdrawnShare > MAX_RETAINED_WITHDRAWN_SHARE;
-      remainingPeriodCount = isNeeded ? 0 : remainingPeriodCount - 1;
+      remainingPeriodCount = rule.mayStayWithdrawn() ? remainingPeriodCount - 1 : 0;
       periodsSinceReturn = 0;
     } else {
       periodsSinceReturn++;

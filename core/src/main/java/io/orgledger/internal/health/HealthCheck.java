@@ -12,12 +12,15 @@ import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.proto.ProbeRequest;
 import io.orgledger.internal.proto.ProbeResult;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ShardProbe;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import io.orgledger.internal.store.StoreProbe;
 import io.orgledger.internal.time.TimeSource;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * trial is lost if this replica takes four times as long as the reference's result took to arrive.
  * That result passes through this replica's network and queues too, so overload delays both sides,
  * and in an outage no peer succeeds. Consecutive losses to one reference are a fault.
+ *
+ * <p>A shard that is slow for the whole fleet is so unevenly, and some peer often wins for seconds.
+ * The losses must therefore last longer if a control probe of another shard succeeds, or if a peer
+ * asks about the same shard and that shard still answers.
  *
  * <p>If the shard works but one of its objects keeps failing, the next trials probe that name. They
  * also compare a body that fills a packet, if its {@link BackgroundProbes own probe} fails.
@@ -61,6 +68,33 @@ public final class HealthCheck {
   /** This many trials in a row without a result take about 5 s. */
   private static final int LASTING_SYMPTOM_COMPARISON_COUNT = 8;
 
+  /** A symptom of a shard counts as shared for this long after a peer's trial of that shard. */
+  private static final int SHARED_SYMPTOM_TICKS = 100;
+
+  /**
+   * The least duration of losses that the shard may cause, for each peer that competed to be the
+   * reference. With all eight it is about 5 s, and keys are promised an owner within 10 s.
+   */
+  private static final int FAILURE_TICKS_PER_PEER = 6;
+
+  /** Replaces that if requests are only slow. A host withholds a core for up to 20 s. */
+  private static final int SLOWNESS_TICKS_PER_PEER = 25;
+
+  /** Consecutive losses to one reference. */
+  private static final class LossSeries {
+    int score;
+    long startTick;
+
+    void addLoss(int lossScore, long tick) {
+      startTick = score == 0 ? tick : startTick;
+      score = Math.min(FAULT_SCORE, score + lossScore);
+    }
+
+    boolean isFault(long tick, int minTicks) {
+      return score == FAULT_SCORE && tick - startTick >= minTicks;
+    }
+  }
+
   private static final class ProbeComparison {
     final ProbeTarget target;
     final long startTick;
@@ -68,6 +102,7 @@ public final class HealthCheck {
     final boolean asksPeers;
     long answerTick = NEVER;
     boolean isReferenceImpaired;
+    @Nullable StoreProbe controlProbe;
 
     ProbeComparison(ProbeTarget target, long startTick, StoreProbe probe, boolean asksPeers) {
       this.target = target;
@@ -99,10 +134,17 @@ public final class HealthCheck {
   /** The trials that follow a successful one of a whole shard. */
   private final Queue<ProbeTarget> queuedTargets = new ArrayDeque<>();
 
+  private final LossSeries losses = new LossSeries();
+
+  /** The latest losses, in so far as requests failed in each, and were not only slow. */
+  private final LossSeries failures = new LossSeries();
+
+  private final Map<Integer, Long> peerTrialTicksByShard = new HashMap<>();
   private @Nullable ProbeComparison comparison;
   private @Nullable Member reference;
-  private int score;
   private @Nullable String fault;
+  private boolean isDisabled;
+  private boolean hasWorkingControlShard;
   private String lastSymptom = "";
   private int undecidedComparisonCount;
   private ProbeTarget faultTarget = ProbeTarget.ofShard(0);
@@ -139,6 +181,11 @@ public final class HealthCheck {
   /** Returns why a peer would do better, or null if none would. */
   public @Nullable String getFault() {
     return fault != null ? fault : clockCheck.findFault();
+  }
+
+  /** Returns whether the replica cannot serve with its fault, so that its keys must leave. */
+  public boolean isDisabled() {
+    return (fault != null && isDisabled) || clockCheck.findFault() != null;
   }
 
   /** Returns a lasting symptom that no peer is known to lack, or null. */
@@ -180,14 +227,23 @@ public final class HealthCheck {
       lastImpairmentTick = clock.getTick();
     }
     int recoveryTicks =
-        hasTransferFault() && !overlay.getPeers().isEmpty()
-            ? TRANSFER_RECOVERY_TICKS
-            : RECOVERY_TICKS;
+        hasTransferFault() && hasAnsweringPeer() ? TRANSFER_RECOVERY_TICKS : RECOVERY_TICKS;
     if (clock.getTicksSince(lastLossTick) > recoveryTicks) {
       fault = null;
     }
     boolean isUrgent =
         fault != null || healthSignals.hasSilentShard(0) || healthSignals.describePauses() != null;
+    // A replica that serves with its fault can get a worse one.
+    boolean hasNewSymptom =
+        fault != null
+            && !isDisabled
+            && localMember.getMember().isLive()
+            && !healthSignals.isSilent(faultTarget.shardIndex(), 0)
+            && healthSignals.hasSilentShard(clock.sealWaitTicks);
+    if (hasNewSymptom) {
+      fault = null;
+      endComparisons();
+    }
     if (comparison != null) {
       continueComparison(comparison);
     } else if (clock.getTicksSince(lastComparisonTick)
@@ -213,6 +269,12 @@ public final class HealthCheck {
             : target.createProbe(store, retryingStore, random, () -> {});
     comparison = new ProbeComparison(target, clock.getTick(), probe, asksPeers);
     comparison.sendAttempt();
+    if (asksPeers && fault == null && !hasWorkingControlShard && store.getShardCount() > 1) {
+      // Adjacent shards may share a machine.
+      int shardIndex = (target.shardIndex() + store.getShardCount() / 2) % store.getShardCount();
+      comparison.controlProbe = new ShardProbe(store, shardIndex, "", random, () -> {});
+      comparison.controlProbe.sendAttempt();
+    }
     if (asksPeers) {
       ProbeRequest request =
           ProbeRequest.newBuilder()
@@ -283,6 +345,14 @@ public final class HealthCheck {
         && backgroundProbes.isFailing(faultTarget.shardIndex());
   }
 
+  /** A replica without a log has no failure detector, so its dead peers stay in the overlay. */
+  private boolean hasAnsweringPeer() {
+    long toleratedTicks = clock.suspicionTicks + clock.sealWaitTicks;
+    return overlay.getPeers().stream()
+        .map(links::getLink)
+        .anyMatch(link -> !link.refused && link.getSilentTicks(clock.getTick()) < toleratedTicks);
+  }
+
   private void queueTargets(int shardIndex) {
     String objectName = store.findFailingObject(shardIndex);
     if (objectName != null) {
@@ -314,28 +384,58 @@ public final class HealthCheck {
   private void recordLoss(ProbeComparison lost, int lossScore, String symptom, Member winner) {
     lastLossTick = clock.getTick();
     lastImpairmentTick = clock.getTick();
-    score = Math.min(FAULT_SCORE, score + lossScore);
-    if (score == FAULT_SCORE) {
+    int shardIndex = lost.target.shardIndex();
+    boolean isPaused = healthSignals.describePauses() != null;
+    // A request that is pending during a pause makes its shard look silent.
+    long silentTicks = isPaused ? clock.sealWaitTicks : clock.getTicksSince(lost.startTick);
+    losses.addLoss(lossScore, clock.getTick());
+    boolean isSilent = healthSignals.isSilent(shardIndex, silentTicks);
+    if (isSilent
+        || (!lost.probe.hasSucceeded() && lost.probe.getLastFailure() != null)
+        || !lost.target.isWholeShard()
+        || healthSignals.describeCommitFailure() != null) {
+      failures.addLoss(lossScore, clock.getTick());
+    } else {
+      failures.score = 0;
+    }
+    hasWorkingControlShard |= lost.controlProbe != null && lost.controlProbe.hasSucceeded();
+    boolean mustLast =
+        fault == null
+            && !isPaused
+            && (hasWorkingControlShard || (isShared(shardIndex) && !isSilent));
+    int peerCount = mustLast ? overlay.getPeers().size() : 0;
+    boolean hasFailed = failures.isFault(clock.getTick(), peerCount * FAILURE_TICKS_PER_PEER);
+    if (hasFailed || losses.isFault(clock.getTick(), peerCount * SLOWNESS_TICKS_PER_PEER)) {
       fault = symptom + ", while replica " + winner.name() + " is healthy";
+      isDisabled = hasFailed;
       faultTarget = lost.target;
     }
     startComparison(lost.target, /* asksPeers= */ true);
   }
 
+  private boolean isShared(int shardIndex) {
+    return clock.getTicksSince(peerTrialTicksByShard.getOrDefault(shardIndex, NEVER))
+        <= SHARED_SYMPTOM_TICKS;
+  }
+
   private void endComparisons() {
     comparison = null;
     reference = null;
-    score = 0;
+    hasWorkingControlShard = false;
+    losses.score = 0;
+    failures.score = 0;
   }
 
   /** Takes part in the trial of {@code sender}, if this replica could take its keys. */
   public void onProbeRequest(Member sender, ProbeRequest request) {
+    if (Integer.compareUnsigned(request.getShardIndex(), store.getShardCount()) >= 0) {
+      return;
+    }
+    peerTrialTicksByShard.put(request.getShardIndex(), clock.getTick());
     boolean isImpaired =
         clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS || healthSignals.hasRecentPause();
     // Two replicas that have each lost another shard must not yield to each other.
-    if (!canTakeKeys()
-        || (isImpaired && !request.getShardSilent())
-        || Integer.compareUnsigned(request.getShardIndex(), store.getShardCount()) >= 0) {
+    if (!canTakeKeys() || (isImpaired && !request.getShardSilent())) {
       return;
     }
     ProbeResult result =

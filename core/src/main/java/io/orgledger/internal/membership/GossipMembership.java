@@ -162,7 +162,7 @@ public final class GossipMembership implements MembershipLifecycle {
             directory,
             receiver,
             stalls,
-            health,
+            this::findYieldingFault,
             new JoinSequence(scheduler, clock, table, directory, sealer, challenge),
             cutOffDetector,
             new SealRequester(localMember, overlay, links, health),
@@ -288,8 +288,17 @@ public final class GossipMembership implements MembershipLifecycle {
         };
     addProblem.accept(
         Problem.Kind.UNHEALTHY, advertiser.hasShedMostKeys() ? findFault() : lifecycle.findFault());
-    addProblem.accept(Problem.Kind.IMPAIRED, health.findSharedSymptom());
+    addProblem.accept(
+        Problem.Kind.IMPAIRED,
+        health.getFault() != null && findYieldingFault() == null
+            ? health.getFault() + ", but it keeps its keys until its peers have the capacity"
+            : health.findSharedSymptom());
     addProblem.accept(Problem.Kind.SLOW_THREAD, healthSignals.describeSlowThread());
+  }
+
+  /** Returns the fault for which the replica gives up its keys, or null. */
+  private @Nullable String findYieldingFault() {
+    return health.isDisabled() || advertiser.mayYieldForFault() ? health.getFault() : null;
   }
 
   /** Before its first log the replica cannot be answered, so it must forward nothing. */
@@ -310,7 +319,7 @@ public final class GossipMembership implements MembershipLifecycle {
       health.onTick();
     }
     lifecycle.runTick();
-    advertiser.onTick();
+    advertiser.onTick(health.getFault() != null);
     if (lifecycle.hasOpenedLog()) {
       cutOffDetector.pingPeers(lifecycle.getPhase());
     }

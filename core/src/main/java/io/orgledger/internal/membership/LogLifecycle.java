@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.health.HealthCheck;
 import io.orgledger.internal.health.StallPredictor;
 import io.orgledger.internal.membership.MembershipLifecycle.Host;
 import io.orgledger.internal.membership.Phase.Fenced;
@@ -52,7 +51,7 @@ final class LogLifecycle {
   private final MemberDirectory directory;
   private final MessageReceiver receiver;
   private final StallPredictor stalls;
-  private final HealthCheck health;
+  private final Supplier<@Nullable String> yieldingFault;
   private final JoinSequence joinSequence;
   private final CutOffDetector cutOffDetector;
   private final SealRequester sealRequester;
@@ -82,7 +81,7 @@ final class LogLifecycle {
       MemberDirectory directory,
       MessageReceiver receiver,
       StallPredictor stalls,
-      HealthCheck health,
+      Supplier<@Nullable String> yieldingFault,
       JoinSequence joinSequence,
       CutOffDetector cutOffDetector,
       SealRequester sealRequester,
@@ -100,7 +99,7 @@ final class LogLifecycle {
     this.directory = directory;
     this.receiver = receiver;
     this.stalls = stalls;
-    this.health = health;
+    this.yieldingFault = yieldingFault;
     this.joinSequence = joinSequence;
     this.cutOffDetector = cutOffDetector;
     this.sealRequester = sealRequester;
@@ -136,7 +135,7 @@ final class LogLifecycle {
     if (phase instanceof SelfSealing sealing) {
       return sealing.cause();
     }
-    return cutOffDetector.isCutOff() ? describeCutOff() : health.getFault();
+    return cutOffDetector.isCutOff() ? describeCutOff() : yieldingFault.get();
   }
 
   void abandonLog(String cause) {
@@ -179,7 +178,7 @@ final class LogLifecycle {
       runServingTick(serving.log());
     } else if (phase instanceof Fenced fenced
         && fenced.policy().pollReadiness()
-        && health.getFault() == null) {
+        && yieldingFault.get() == null) {
       join();
     } else if (phase instanceof Joining joining
         && clock.getTicksSince(joining.startTick()) >= clock.toTicks(JOIN_TIMEOUT_NANOS)) {
@@ -306,7 +305,7 @@ final class LogLifecycle {
   }
 
   private void runServingTick(ServingLog log) {
-    String fault = health.getFault();
+    String fault = yieldingFault.get();
     if (fault != null) {
       sealOwnLog(LogSealer.Reason.UNHEALTHY, fault, 0);
       return;

@@ -1,5 +1,7 @@
 package io.orgledger.internal.membership;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.orgledger.internal.peer.LocalMember;
 import io.orgledger.internal.peer.MemberTable;
 import io.orgledger.internal.peer.PeerLinks;
@@ -36,6 +38,10 @@ final class WarmUpPhase {
   private final FailureDetector detector;
   private final long standbyTicks;
   private final long startTick;
+
+  /** A member that has taken keys since before this time has not started with this replica. */
+  private final long coldStartMillis;
+
   private final Queue<Long> unconnectedLogIds;
   private final Queue<Long> unpingedLogIds;
   private final List<Handshake> handshakes = new ArrayList<>();
@@ -56,6 +62,8 @@ final class WarmUpPhase {
     this.links = links;
     this.detector = detector;
     startTick = clock.getTick();
+    coldStartMillis =
+        localMember.getMember().targetPeriod().startMillis() - NANOSECONDS.toMillis(standbyNanos);
     standbyTicks = standbyNanos == 0 ? 0 : clock.toTicks(standbyNanos);
     // Starting after its own position keeps the replicas of one deploy from meeting the same peers.
     long logId = localMember.getMember().logId();
@@ -91,14 +99,25 @@ final class WarmUpPhase {
   }
 
   /**
-   * Too few members take keys to serve the fleet's requests. Joiners count among those, or a quick
+   * Too few members hold keys to serve the fleet's requests. Joiners count among those, or a quick
    * deploy would end their joins early and give each its whole load without its keys. The sealed
    * logs show the size of a fleet that has restarted. Without them its later half would be
-   * standbys, while the earlier half takes over all keys and then has to hand half of them off.
+   * standbys, while the earlier half takes over all keys and then has to hand half of them off. The
+   * standbys show the size of a new fleet, unless a member has served for longer than a standby
+   * lasts: that member holds keys, whose requests must reach it first.
    */
   private boolean isColdStart() {
-    return Math.max(countMembers(Member.State.STANDBY), countMembers(Member.State.SEALED))
-        >= countMembers(Member.State.JOINING) + countMembers(Member.State.JOINED);
+    long targetCount = countMembers(Member.State.JOINING) + countMembers(Member.State.JOINED);
+    return countMembers(Member.State.SEALED) >= targetCount
+        || (countMembers(Member.State.STANDBY) >= targetCount && !hasEstablishedMember());
+  }
+
+  private boolean hasEstablishedMember() {
+    return table.getRing().values().stream()
+        .anyMatch(
+            member ->
+                (member.state() == Member.State.JOINING || member.state() == Member.State.JOINED)
+                    && member.targetPeriod().startMillis() < coldStartMillis);
   }
 
   private long countMembers(Member.State state) {

@@ -110,6 +110,8 @@ public final class MemberCodec {
     return switch (offset) {
       case 0 -> LoadClass.NORMAL;
       case 1 -> LoadClass.BUSY;
+      case 3 -> LoadClass.IMPAIRED;
+      case 4 -> LoadClass.STARVED;
       default -> offset < 0 ? LoadClass.SPARE : LoadClass.WITHDRAWN;
     };
   }

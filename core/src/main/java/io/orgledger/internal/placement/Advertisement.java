@@ -49,9 +49,18 @@ public record Advertisement(
     return weight < configuredWeight;
   }
 
-  /** Returns whether the member sheds keys, or a load balancer's requests. */
+  /** Returns whether the member sheds keys or a load balancer's requests, or intends to. */
   public boolean isShedding() {
-    return isReduced() || loadClass == LoadClass.WITHDRAWN;
+    return isReduced() || loadClass.compareTo(LoadClass.WITHDRAWN) >= 0;
+  }
+
+  /** Release 0.3.0 passes a claim on as {@code WITHDRAWN}, so the original replaces that copy. */
+  Advertisement selectLater(Advertisement other) {
+    boolean isOriginal =
+        other.revision == revision
+            && loadClass == LoadClass.WITHDRAWN
+            && other.loadClass.compareTo(loadClass) > 0;
+    return other.revision > revision || isOriginal ? other : this;
   }
 
   public Advertisement withRevision(int newRevision) {

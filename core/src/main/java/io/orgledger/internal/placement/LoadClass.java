@@ -9,5 +9,9 @@ public enum LoadClass {
   NORMAL,
   BUSY,
   /** It has had a backlog, and gets no requests from a load balancer, so its load says little. */
-  WITHDRAWN
+  WITHDRAWN,
+  /** It intends to give up keys that it still serves. Release 0.3.0 reads this as WITHDRAWN. */
+  IMPAIRED,
+  /** It intends to give up keys that it lacks the CPU time to serve. Read likewise. */
+  STARVED
 }

@@ -62,9 +62,7 @@ public record Member(
         address,
         state.compareTo(other.state) >= 0 ? state : other.state,
         targetPeriod,
-        advertisement.revision() >= other.advertisement.revision()
-            ? advertisement
-            : other.advertisement);
+        advertisement.selectLater(other.advertisement));
   }
 
   public boolean isPrimary() {

@@ -1,19 +1,20 @@
 package io.orgledger.internal.balance;
 
+import static io.orgledger.internal.balance.Fleets.createMembers;
+import static io.orgledger.internal.balance.Fleets.createRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.balance.WeightController.Decision;
-import io.orgledger.internal.balance.WeightController.Fleet;
-import io.orgledger.internal.proto.LoadReport;
+import io.orgledger.internal.placement.LoadClass;
+import io.orgledger.internal.placement.Member;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class WeightControllerTest {
-  private static final Fleet IDLE_FLEET = createFleet(1, 30, 0);
+  private static final YieldRule IDLE_FLEET = createRule(100, 1, 30);
 
   private final WeightController controller = new WeightController();
 
@@ -59,17 +60,13 @@ class WeightControllerTest {
 
   @Test
   void keepsWeightUnlessPeersCanTakeTheKeys() {
-    Fleet recovering = new Fleet(IDLE_FLEET.peerLoads(), 0.01, 0, /* isRecovering= */ true);
-    List<LoadReport> loads = new ArrayList<>(IDLE_FLEET.peerLoads().subList(0, 6));
-    loads.addAll(createFleet(100, 100, 0).peerLoads().subList(0, 2));
-    Fleet partlyOverloaded = new Fleet(loads, 0.01, 0, /* isRecovering= */ false);
-    for (Fleet fleet :
+    for (YieldRule fleet :
         List.of(
-            createFleet(15, 30, 0),
-            createFleet(1, 85, 0),
-            createFleet(1, 30, 0.12),
-            recovering,
-            partlyOverloaded)) {
+            createRule(100, 15, 30),
+            createRule(100, 1, 85),
+            createRule(100, 1, 30, createMembers(40, 1, LoadClass.NORMAL, /* weight= */ 0.5)),
+            createRule(100, 1, 30, createMembers(1, Member.State.SEALED)),
+            createRule(100, 1, 30, createMembers(25, 1, LoadClass.IMPAIRED, /* weight= */ 1)))) {
       assertThat(runPeriods(100, fleet, fraction -> 500)).as("%s", fleet).isEmpty();
     }
   }
@@ -97,7 +94,7 @@ class WeightControllerTest {
     runPeriods(3, IDLE_FLEET, fraction -> 200);
     assertThat(controller.getFraction()).isEqualTo(0.25);
 
-    runPeriods(70, createFleet(200, 100, 0), fraction -> 200);
+    runPeriods(70, createRule(100, 200, 100), fraction -> 200);
 
     assertThat(controller.getFraction()).isEqualTo(1);
   }
@@ -141,9 +138,8 @@ class WeightControllerTest {
 
   @Test
   void shedsOntoBusyPeersOnlyForDominantKeyInLargeFleet() {
-    List<LoadReport> peerLoads = createFleet(30, 90, 0).peerLoads();
-    var largeFleet = new Fleet(peerLoads, 1.0 / 400, 0, /* isRecovering= */ false);
-    var smallFleet = new Fleet(peerLoads, 1.0 / 3, 0, /* isRecovering= */ false);
+    YieldRule largeFleet = createRule(400, 30, 90);
+    YieldRule smallFleet = createRule(3, 30, 90);
 
     assertThat(runPeriods(60, largeFleet, fraction -> 500)).isEmpty();
     hasDominantKey = true;
@@ -151,8 +147,31 @@ class WeightControllerTest {
     assertThat(runPeriods(3, largeFleet, fraction -> 500)).hasSize(1);
   }
 
+  @Test
+  void reducesWeightDuringWarmUpIfShortOfCpu() {
+    var coldController = new WeightController();
+    var period =
+        new LoadSampler.Period(1, 120_000, 20_000, /* cpuPercent= */ 14, /* loadPercent= */ 70);
+
+    for (int count = 0; count < 6; count++) {
+      coldController.finishPeriod(period, IDLE_FLEET, /* hasDominantKey= */ false);
+    }
+
+    assertThat(coldController.isWithdrawn()).isTrue();
+  }
+
+  @Test
+  void claimsTwoPeriodsBeforeReduction() {
+    assertThat(runPeriods(17, IDLE_FLEET, fraction -> 40)).isEmpty();
+    assertThat(controller.findClaim()).isNull();
+    assertThat(runPeriods(1, IDLE_FLEET, fraction -> 40)).isEmpty();
+    assertThat(controller.findClaim()).isEqualTo(LoadClass.IMPAIRED);
+    assertThat(runPeriods(2, IDLE_FLEET, fraction -> 40)).containsExactly(1);
+    assertThat(controller.findClaim()).isNull();
+  }
+
   /** Returns the periods in which the fraction changed. The replica has a whole core. */
-  private List<Integer> runPeriods(int count, Fleet fleet, DoubleUnaryOperator delayMillis) {
+  private List<Integer> runPeriods(int count, YieldRule fleet, DoubleUnaryOperator delayMillis) {
     List<Integer> changes = new ArrayList<>();
     for (int period = 0; period < count; period++) {
       int micros = (int) (1000 * delayMillis.applyAsDouble(controller.getFraction()));
@@ -163,15 +182,5 @@ class WeightControllerTest {
       }
     }
     return changes;
-  }
-
-  private static Fleet createFleet(int delayMillis, int cpuPercent, double shedShare) {
-    LoadReport load =
-        LoadReport.newBuilder()
-            .setQueueDelayMicros(1000 * delayMillis)
-            .setCpuPercent(cpuPercent)
-            .build();
-    return new Fleet(
-        Collections.nCopies(8, load), /* ownShare= */ 0.01, shedShare, /* isRecovering= */ false);
   }
 }

@@ -1,41 +1,46 @@
 package io.orgledger.internal.balance;
 
+import static io.orgledger.internal.balance.Fleets.createMembers;
+import static io.orgledger.internal.balance.Fleets.createRule;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.internal.balance.WeightController.Fleet;
-import io.orgledger.internal.proto.LoadReport;
+import io.orgledger.internal.placement.LoadClass;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WithdrawalControllerTest {
-  private static final Fleet CALM_FLEET = createFleet(100, 1, 50);
+  private static final YieldRule CALM_FLEET = createRule(100, 1, 50);
 
   private final WithdrawalController controller = new WithdrawalController();
 
   @ParameterizedTest
   @CsvSource({
-    "8, 10, 70, 0, 1, true",
+    "8, 10, 65, 0, 1, true",
+    "8, 10, 66, 0, 1, false",
     "7, 1, 50, 0, 0, false",
     "100, 11, 50, 0, 0, false",
-    "100, 1, 71, 0, 0, false",
-    "100, 1, 50, 0.195, 0, false",
+    "100, 1, 75, 0, 0, false",
+    "100, 1, 50, 20, 0, false",
     "100, 1, 50, 0, 2, false"
   })
   void withdrawsOnlyIfPeersCanTakeTheRequests(
       int memberCount,
       int delayMillis,
       int cpuPercent,
-      double withdrawnShare,
+      int withdrawnCount,
       int backloggedNeighborCount,
       boolean isExpected) {
-    Fleet fleet = createFleet(memberCount, delayMillis, cpuPercent);
+    YieldRule rule =
+        createRule(
+            memberCount,
+            delayMillis,
+            cpuPercent,
+            createMembers(withdrawnCount, 1, LoadClass.WITHDRAWN, 1));
 
-    assertThat(controller.tryWithdraw(fleet, withdrawnShare, backloggedNeighborCount))
-        .isEqualTo(isExpected);
+    assertThat(controller.tryWithdraw(rule, backloggedNeighborCount)).isEqualTo(isExpected);
   }
 
   @Test
@@ -45,7 +50,7 @@ class WithdrawalControllerTest {
       durations.add(measureWithdrawal());
     }
     for (int period = 0; period < 320; period++) {
-      controller.finishPeriod(CALM_FLEET, 0);
+      controller.finishPeriod(CALM_FLEET);
     }
     durations.add(measureWithdrawal());
 
@@ -53,31 +58,27 @@ class WithdrawalControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 75, 0.25, true", "1, 50, 0.26, false", "11, 50, 0, false", "1, 76, 0, false"})
+  @CsvSource({"1, 80, 19, true", "1, 50, 20, false", "11, 50, 0, false", "1, 81, 0, false"})
   void returnsEarlyIfTheFleetIsOverloaded(
-      int delayMillis, int cpuPercent, double withdrawnShare, boolean isExpected) {
-    assertThat(controller.tryWithdraw(CALM_FLEET, 0, 0)).isTrue();
+      int delayMillis, int cpuPercent, int withdrawnCount, boolean isExpected) {
+    assertThat(controller.tryWithdraw(CALM_FLEET, 0)).isTrue();
 
-    controller.finishPeriod(createFleet(100, delayMillis, cpuPercent), withdrawnShare);
+    controller.finishPeriod(
+        createRule(
+            100,
+            delayMillis,
+            cpuPercent,
+            createMembers(withdrawnCount, 1, LoadClass.WITHDRAWN, 1)));
 
     assertThat(controller.isWithdrawn()).isEqualTo(isExpected);
   }
 
   private int measureWithdrawal() {
-    assertThat(controller.tryWithdraw(CALM_FLEET, 0, 0)).isTrue();
+    assertThat(controller.tryWithdraw(CALM_FLEET, 0)).isTrue();
     int periodCount = 0;
     for (; controller.isWithdrawn(); periodCount++) {
-      controller.finishPeriod(CALM_FLEET, 0);
+      controller.finishPeriod(CALM_FLEET);
     }
     return periodCount;
-  }
-
-  private static Fleet createFleet(int memberCount, int delayMillis, int cpuPercent) {
-    LoadReport load =
-        LoadReport.newBuilder()
-            .setQueueDelayMicros(1000 * delayMillis)
-            .setCpuPercent(cpuPercent)
-            .build();
-    return new Fleet(Collections.nCopies(8, load), 1.0 / memberCount, 0, /* isRecovering= */ false);
   }
 }

@@ -158,7 +158,6 @@ class HealthTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the unready reason after 10 s")
   void rejoinsInTimeWhileLargeBodiesAreLostIfLastPeerIsKilled() {
     startCluster(/* seed= */ 1, 3, 1);
     store.addRule(

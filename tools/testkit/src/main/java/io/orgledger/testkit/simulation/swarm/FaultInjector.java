@@ -396,6 +396,6 @@ final class FaultInjector {
         random.nextBoolean() ? 1 : 0.5,
         random.nextInt(4) == 0 ? List.of(keyHash) : List.of(),
         random.nextInt(3) == 0 ? List.of(new HotKey(keyHash, 1 + random.nextInt(2))) : List.of(),
-        LoadClass.values()[random.nextInt(LoadClass.values().length)]);
+        LoadClass.values()[random.nextInt(LoadClass.WITHDRAWN.ordinal() + 1)]);
   }
 }

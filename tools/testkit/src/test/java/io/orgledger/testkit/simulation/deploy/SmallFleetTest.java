@@ -3,7 +3,6 @@ package io.orgledger.testkit.simulation.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
@@ -19,7 +18,6 @@ class SmallFleetTest {
   private static final String PINNED_KEYS = "pinned keys without a joined peer";
 
   @Test
-  @ExpectedFailure(message = READINESS)
   void turnsReadyAfterLastPeerHasCrashed() {
     FleetSimulation simulation = startFleet(2, 500, 200);
     SimulatedReplica slow = simulation.getLiveReplicas().get(0);
@@ -35,7 +33,6 @@ class SmallFleetTest {
   }
 
   @Test
-  @ExpectedFailure(message = SLOW_WRITES)
   void savesWritesWhileTwoOfThreeReplicasHaveShortPauses() {
     assertWritesAreSavedDuringPauses(2);
   }
@@ -46,7 +43,6 @@ class SmallFleetTest {
   }
 
   @Test
-  @ExpectedFailure(message = REFUSED_REQUESTS)
   void refusesNoWriteInRestartAmongTwoReplicas() {
     FleetSimulation simulation = startFleet(2, 5000, 650);
     simulation.setContention(2);
@@ -66,7 +62,6 @@ class SmallFleetTest {
   }
 
   @Test
-  @ExpectedFailure(message = PINNED_KEYS)
   void keepsPinOfHotKeyWithoutJoinedPeer() {
     FleetSimulation simulation = startFleet(2, 10, 500);
     simulation.setTraffic(new Traffic(Traffic.Entry.CLIENT, Traffic.Keys.ONE));
@@ -85,6 +80,31 @@ class SmallFleetTest {
     simulation.runSteadyLoad(Duration.ofSeconds(12));
 
     assertThat(successor.getMetric("pinned_keys")).as(PINNED_KEYS).isEqualTo(1);
+  }
+
+  @Test
+  void shedsKeysAndRequestsOfJoinerThatIsShortOfCpu() {
+    FleetSimulation simulation = startFleet(3, 2000, 150);
+    SimulatedReplica old = simulation.getLiveReplicas().get(0);
+    old.drain(Duration.ofSeconds(10));
+    while (old.getProcess().isAlive()) {
+      simulation.runSteadyLoad(Duration.ofSeconds(1));
+    }
+    simulation.setTraffic(new Traffic(Traffic.Entry.HTTP, Traffic.Keys.UNIFORM));
+    simulation.startReplica(old.getName());
+    simulation.runSteadyLoad(Duration.ofSeconds(6));
+    SimulatedReplica joiner = simulation.getLiveReplicas().get(2);
+    assertThat(joiner.isReady()).isTrue();
+
+    joiner.getProcess().setContention(12);
+    simulation.runSteadyLoad(Duration.ofSeconds(10));
+    boolean wasReady = joiner.isReady();
+    Phase phase = simulation.runSteadyLoad(Duration.ofSeconds(10));
+    simulation.finish();
+
+    assertThat(wasReady).as("readiness of the joiner after 10 s").isFalse();
+    assertThat(phase.writes().getFailedWriteCount()).isZero();
+    assertThat(phase.writes().getAllWrites().getPercentileMillis(97)).isLessThan(1000);
   }
 
   private static void assertWritesAreSavedDuringPauses(int pausedCount) {

@@ -1,0 +1,7 @@
+# A mild fault of most replicas moved all load to the rest
+
+- **Found by** an independent tester, a model, on real processes (F1).
+- **Symptom.** Two of three replicas were paused for 200 ms of every 600 at half of the fleet's capacity. Both sealed again and again, and over half of the writes took more than 10 s.
+- **Cause.** Lost probes alone sealed a log. Nothing asked whether the other members could take the load.
+- **Fix.** A replica that still serves with its fault follows [the yield rule](../../../decisions/ownership/yielding.md). One whose requests fail seals as before.
+- **Test.** `SmallFleetTest.savesWritesWhileTwoOfThreeReplicasHaveShortPauses`, `YieldRuleTest` and `SealControllerTest`.
