@@ -20,6 +20,7 @@ import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LoadReport;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectStore;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -158,15 +159,12 @@ public final class Advertiser {
 
   private LoadClass selectLoadClass() {
     LoadClass claim = weights.findClaim();
-    if (claim != null) {
-      return claim;
-    }
-    if (hasFault && seals.mayClaim()) {
-      return LoadClass.IMPAIRED;
-    }
-    return withdrawals.isWithdrawn()
-        ? LoadClass.WITHDRAWN
-        : stolenTime.isStolen() ? LoadClass.BUSY : loadClass;
+    return Collections.max(
+        List.of(
+            stolenTime.isStolen() ? LoadClass.BUSY : loadClass,
+            withdrawals.isWithdrawn() ? withdrawals.getLoadClass() : loadClass,
+            hasFault && seals.mayClaim() ? LoadClass.IMPAIRED : loadClass,
+            claim != null ? claim : loadClass));
   }
 
   private void publishIfChanged() {
@@ -259,7 +257,9 @@ public final class Advertiser {
         && !withdrawals.isWithdrawn()
         && forwardCount.getValue() - forwardsBeforePreviousPeriod >= MIN_WITHDRAWAL_FORWARD_COUNT
         && withdrawals.tryWithdraw(
-            observer.createYieldRule(), observer.countNeighborsWithBacklog())) {
+            observer.createYieldRule(),
+            observer.countNeighborsWithBacklog(),
+            load != null && load.getQueueDelayMicros() >= LoadSampler.MIN_SATURATED_DELAY_MICROS)) {
       withdrawalCount.increment();
       weights.onLoadMoved();
       LOGGER.info(

@@ -85,9 +85,11 @@ final class FleetObserver {
         || peer.advertisement().loadClass() == LoadClass.WITHDRAWN;
   }
 
-  /** The ring neighbors are pinged often enough to show a backlog that has just begun. */
+  /** The ring neighbors are pinged often enough to show a backlog that is not advertised yet. */
   long countNeighborsWithBacklog() {
-    return overlay.getNeighbors().stream().filter(this::hasBacklog).count();
+    return overlay.getNeighbors().stream()
+        .filter(peer -> !peer.advertisement().isShedding() && hasBacklog(peer))
+        .count();
   }
 
   YieldRule createYieldRule() {

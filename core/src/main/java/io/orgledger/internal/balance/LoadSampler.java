@@ -24,7 +24,7 @@ final class LoadSampler {
   private static final int MAX_STARVED_CPU_PERCENT = 30;
 
   private static final int HIGH_DELAY_MICROS = 8_000;
-  private static final int MIN_SATURATED_DELAY_MICROS = 50_000;
+  static final int MIN_SATURATED_DELAY_MICROS = 50_000;
 
   /** Outlasts a pause and the work after it, and lets each ring neighbor answer a ping. */
   private static final int BACKLOG_SAMPLE_COUNT = 4;

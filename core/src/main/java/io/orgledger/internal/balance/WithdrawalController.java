@@ -22,21 +22,30 @@ final class WithdrawalController {
 
   private int durationPeriodCount = MIN_PERIOD_COUNT;
   private int remainingPeriodCount;
+  private LoadClass loadClass = LoadClass.WITHDRAWN;
   private long periodsSinceReturn = MAX_PERIOD_COUNT;
 
   boolean isWithdrawn() {
     return remainingPeriodCount > 0;
   }
 
+  /** Returns the class of the latest withdrawal, which is its rank in the {@link YieldRule}. */
+  LoadClass getLoadClass() {
+    return loadClass;
+  }
+
   /**
    * Withdraws unless the peers have a backlog too, or cannot take the requests. A backlog soon
    * after a return doubles the duration.
+   *
+   * @param isSaturated whether the replica must precede those that are only delayed
    */
-  boolean tryWithdraw(YieldRule rule, long backloggedNeighborCount) {
+  boolean tryWithdraw(YieldRule rule, long backloggedNeighborCount, boolean isSaturated) {
+    LoadClass claim = isSaturated ? LoadClass.STARVED : LoadClass.WITHDRAWN;
     if (isWithdrawn()
         || backloggedNeighborCount > MAX_BACKLOGGED_NEIGHBOR_COUNT
         || rule.computeOwnShare() > MAX_OWN_SHARE
-        || !rule.mayYield(LoadClass.WITHDRAWN, /* fraction= */ 1)) {
+        || !rule.mayYield(claim, /* fraction= */ 1)) {
       return false;
     }
     durationPeriodCount =
@@ -44,6 +53,7 @@ final class WithdrawalController {
             ? Math.min(MAX_PERIOD_COUNT, 2 * durationPeriodCount)
             : MIN_PERIOD_COUNT;
     remainingPeriodCount = durationPeriodCount;
+    loadClass = claim;
     return true;
   }
 
@@ -56,7 +66,7 @@ final class WithdrawalController {
 
   void finishPeriod(YieldRule rule) {
     if (isWithdrawn()) {
-      remainingPeriodCount = rule.mayStayWithdrawn() ? remainingPeriodCount - 1 : 0;
+      remainingPeriodCount = rule.mayStayWithdrawn(loadClass) ? remainingPeriodCount - 1 : 0;
       periodsSinceReturn = 0;
     } else {
       periodsSinceReturn++;

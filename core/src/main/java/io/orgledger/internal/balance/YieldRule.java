@@ -61,9 +61,9 @@ record YieldRule(long logId, double weight, List<Member> others, List<LoadReport
   }
 
   /** Of too many withdrawn members, only the last in the order return. */
-  boolean mayStayWithdrawn() {
-    return hasSpareCapacity()
-        && computePrecedingShare(LoadClass.WITHDRAWN, logId) < MAX_PRECEDING_SHARE;
+  boolean mayStayWithdrawn(LoadClass claim) {
+    return (claim == LoadClass.STARVED ? hasCalmPeers() : hasSpareCapacity())
+        && computePrecedingShare(claim, logId) < MAX_PRECEDING_SHARE;
   }
 
   /** Returns the weight of the other members that take their whole share of the keys. */

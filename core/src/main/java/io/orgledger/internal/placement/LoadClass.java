@@ -12,6 +12,6 @@ public enum LoadClass {
   WITHDRAWN,
   /** It intends to give up keys that it still serves. Release 0.3.0 reads this as WITHDRAWN. */
   IMPAIRED,
-  /** It intends to give up keys that it lacks the CPU time to serve. Read likewise. */
+  /** It lacks the CPU time for its load, and has withdrawn or intends to seal. Read likewise. */
   STARVED
 }

@@ -40,7 +40,8 @@ class WithdrawalControllerTest {
             cpuPercent,
             createMembers(withdrawnCount, 1, LoadClass.WITHDRAWN, 1));
 
-    assertThat(controller.tryWithdraw(rule, backloggedNeighborCount)).isEqualTo(isExpected);
+    assertThat(controller.tryWithdraw(rule, backloggedNeighborCount, /* isSaturated= */ false))
+        .isEqualTo(isExpected);
   }
 
   @Test
@@ -61,7 +62,7 @@ class WithdrawalControllerTest {
   @CsvSource({"1, 80, 19, true", "1, 50, 20, false", "11, 50, 0, false", "1, 81, 0, false"})
   void returnsEarlyIfTheFleetIsOverloaded(
       int delayMillis, int cpuPercent, int withdrawnCount, boolean isExpected) {
-    assertThat(controller.tryWithdraw(CALM_FLEET, 0)).isTrue();
+    assertThat(controller.tryWithdraw(CALM_FLEET, 0, /* isSaturated= */ false)).isTrue();
 
     controller.finishPeriod(
         createRule(
@@ -73,8 +74,21 @@ class WithdrawalControllerTest {
     assertThat(controller.isWithdrawn()).isEqualTo(isExpected);
   }
 
+  @Test
+  void ranksSaturatedReplicaBeforeThoseThatAreOnlyDelayed() {
+    YieldRule busy = createRule(100, 1, 85, createMembers(20, 1, LoadClass.WITHDRAWN, 1));
+    YieldRule starved = createRule(100, 1, 50, createMembers(20, 1, LoadClass.STARVED, 1));
+
+    assertThat(controller.tryWithdraw(starved, 0, /* isSaturated= */ true)).isFalse();
+    assertThat(controller.tryWithdraw(busy, 0, /* isSaturated= */ true)).isTrue();
+    controller.finishPeriod(busy);
+    assertThat(controller.isWithdrawn()).isTrue();
+    controller.finishPeriod(createRule(100, 11, 85));
+    assertThat(controller.isWithdrawn()).isFalse();
+  }
+
   private int measureWithdrawal() {
-    assertThat(controller.tryWithdraw(CALM_FLEET, 0)).isTrue();
+    assertThat(controller.tryWithdraw(CALM_FLEET, 0, /* isSaturated= */ false)).isTrue();
     int periodCount = 0;
     for (; controller.isWithdrawn(); periodCount++) {
       controller.finishPeriod(CALM_FLEET);
