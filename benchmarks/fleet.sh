@@ -279,7 +279,6 @@ run_scenario() {
   [ "$role" != zonal-store ] || start_zonal_store
   wait_for_machines stores-started
   if [ "$role" = replica ]; then
-    # Hundreds of simultaneous starts overload the first emulator, which has the peer keys.
     sleep $((replica_index * ${START_SPREAD_SECONDS:-0} / (machine_count - first_replica_machine)))
     start_initial_replicas
   fi

@@ -483,6 +483,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [CI checked none of the newer models](fixed/testing/models-not-checked.md)
 - [`bench` passed although every write failed](fixed/testing/bench-passes-with-failed-writes.md)
 - [The documents contradicted each other](fixed/testing/documents-contradict.md)
+- [An emulator that had run out of file descriptors refused all writes](fixed/testing/emulator-exhausts-descriptors.md)
 - [One damaged byte made the emulator lose later puts](fixed/testing/emulator-spreads-damage.md)
 - [A backlog of id merges was reported as a memory leak](fixed/testing/merge-backlog-reported-as-leak.md)
 - [`simulate` turned off the logging of its JVM](fixed/testing/simulate-log-level.md)

@@ -54,7 +54,11 @@ A real replica on one core joined 400 stubs, which have the real transport and a
 | **Send the hash with the gossip of a standby** | Serves the members. It counts only within the epoch of the connection, so a rotation still revokes it. The table above predates it |
 
 60 real replicas in one JVM, started 0.4 s apart, made 3,672 GETs of peer keys before, 3,210 and 166 LISTs with the listing alone, and 1,933 and 54 LISTs with both changes; one run each.
-A joiner still reads the keys of its first 32 to 64 members, whose handshakes precede the listing, so the gain is small at that size.
+A joiner still read the keys of its first 32 to 64 members, whose handshakes preceded the listing, and [400 real starts failed](../../bugs/fixed/membership/mass-start-overloads-first-shard.md#again-through-connections).
+
+Now a start lists the keys at once, and every member update carries the keys of the last 10 s that its target has not got from that sender.
+What remains are the reads by a joiner's eight overlay peers, through which its key enters the gossip.
+Sending all known keys to each new overlay peer would replace the listing, but cost 60 KB for each change of the overlay at 1,000 replicas; that was not built.
 
 ## Releases
 

@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the peer keys once a process reads them in quick succession, as a joiner does, and every
- * replica in a mass start. A GET for each pair of replicas would overload the first shard. Network
- * thread only.
+ * Lists the peer keys when a process starts, and whenever it reads them in quick succession, as
+ * after a rotation. A GET for each pair of replicas would overload the first shard. Network thread
+ * only.
  */
 final class PeerKeyListing {
   /** A LIST has the price of 12.5 GETs. */
@@ -55,10 +55,14 @@ final class PeerKeyListing {
       readCount = 0;
     }
     if (++readCount == READS_PER_LISTING) {
-      readCount = 0;
-      isListing = true;
-      listPage(ObjectNames.getPeerKeyPrefix(epoch), null, MAX_NAME_COUNT);
+      listKeys(epoch);
     }
+  }
+
+  void listKeys(long epoch) {
+    readCount = 0;
+    isListing = true;
+    listPage(ObjectNames.getPeerKeyPrefix(epoch), null, MAX_NAME_COUNT);
   }
 
   private void listPage(String prefix, @Nullable String token, int remainingCount) {

@@ -57,8 +57,8 @@ public final class PeerKeys {
   /** Peers that have rotated refuse this process until its new key is stored. */
   private static final long PUT_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Unauthenticated callers cause lookups, which must leave store connections for the commits. */
-  private static final int MAX_RUNNING_LOOKUP_COUNT = 64;
+  /** Each takes a connection to the first shard, at every replica of a mass start at once. */
+  private static final int MAX_RUNNING_LOOKUP_COUNT = 8;
 
   private static final int MAX_WAITING_LOOKUP_COUNT = 4096;
 
@@ -119,6 +119,9 @@ public final class PeerKeys {
     new BlockingShard(store, "the store", retryTimeout)
         .putObject(identity.getObjectName(), identity.encodeObject(), PutCondition.NONE);
     loop.execute(keys::schedulePoll);
+    if (keys.isTlsRequired()) {
+      keys.runOnNetworkThread(() -> keys.listing.listKeys(identity.epoch));
+    }
     return keys;
   }
 

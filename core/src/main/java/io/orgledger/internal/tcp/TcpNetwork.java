@@ -181,7 +181,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   @Override
   public void send(String address, PeerMessage original) {
-    PeerMessage message = announcements.addAnnouncements(original);
+    PeerMessage message = announcements.addAnnouncements(address, original);
     Connection<PeerMessage> connection = selectConnection(address, message);
     if (connection.send(message, isBulk(message) ? findResendKey(message) : null)) {
       sentCounter.increment();

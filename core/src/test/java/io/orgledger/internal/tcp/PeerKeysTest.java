@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Only a process that can write to the bucket is a peer. */
 @Timeout(30)
@@ -156,8 +157,10 @@ class PeerKeysTest {
   @Test
   void listsTheKeysOfALargeFleet() throws Exception {
     raiseFeatureLevel();
-    Peer member = new Peer(true);
     Peer joiner = new Peer(true);
+    joiner.waitUntilListed();
+    joiner.hasListed = false;
+    Peer member = new Peer(true);
     Peer reader = new Peer(/* canWrite= */ false);
 
     // A slow machine may need several windows.
@@ -190,15 +193,47 @@ class PeerKeysTest {
   @Test
   void acceptsTheKeyThatGossipHasAnnounced() throws Exception {
     raiseFeatureLevel();
+    Peer member = new Peer(true);
+    member.waitUntilListed();
     Peer joiner = new Peer(true);
     Peer neighbor = new Peer(true);
-    Peer member = new Peer(true);
 
     deliverMessage(joiner, neighbor, createGossip("joiner:1", "joiner:1"));
     deliverMessage(neighbor, member, createGossip("neighbor:1", "joiner:1"));
     waitUntilDelivered(joiner, member);
 
     assertThat(member.readNames).doesNotContain(joiner.keys.getIdentity().getObjectName());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GOSSIP", "SYNC_RESPONSE"})
+  void passesOnEachRecentKeyOnceWithAnyUpdates(MemberUpdates.Kind kind) throws Exception {
+    raiseFeatureLevel();
+    Peer member = new Peer(true);
+    member.waitUntilListed();
+    Peer joiner = new Peer(true);
+    Peer neighbor = new Peer(true);
+    PeerMessage updates =
+        PeerMessage.newBuilder().setUpdates(MemberUpdates.newBuilder().setKind(kind)).build();
+    deliverMessage(joiner, neighbor, createGossip("joiner:1", "joiner:1"));
+
+    assertThat(deliverMessage(neighbor, member, updates).getKeyAnnouncementsList()).hasSize(1);
+    assertThat(deliverMessage(neighbor, member, updates).getKeyAnnouncementsList()).isEmpty();
+
+    waitUntilDelivered(joiner, member);
+    assertThat(member.readNames).doesNotContain(joiner.keys.getIdentity().getObjectName());
+  }
+
+  @Test
+  void readsNoKeyThatWasPublishedBeforeItsStart() throws Exception {
+    raiseFeatureLevel();
+    Peer member = new Peer(true);
+    Peer joiner = new Peer(true);
+    joiner.waitUntilListed();
+
+    waitUntilDelivered(joiner, member);
+
+    assertThat(joiner.readNames).doesNotContain(member.keys.getIdentity().getObjectName());
   }
 
   @ParameterizedTest
@@ -295,6 +330,12 @@ class PeerKeysTest {
           TcpNetwork.bind(
               loop, "127.0.0.1:0", keys, null, new Metrics(), new MemoryBudget(320 << 20));
       network.setListener(this);
+    }
+
+    void waitUntilListed() throws InterruptedException {
+      while (!hasListed) {
+        Thread.sleep(1);
+      }
     }
 
     void sendMessage(Peer target) {

@@ -15,7 +15,18 @@ record EmulatorProcess(Process process, URI endpoint) implements AutoCloseable {
   static EmulatorProcess start(
       Path dataDirectory, int segmentBytes, boolean auditEnabled, List<String> jvmOptions)
       throws IOException {
-    List<String> command = new ArrayList<>();
+    return start(List.of(), dataDirectory, segmentBytes, auditEnabled, jvmOptions);
+  }
+
+  /** {@code launcher} precedes the JVM's command line. */
+  static EmulatorProcess start(
+      List<String> launcher,
+      Path dataDirectory,
+      int segmentBytes,
+      boolean auditEnabled,
+      List<String> jvmOptions)
+      throws IOException {
+    List<String> command = new ArrayList<>(launcher);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));

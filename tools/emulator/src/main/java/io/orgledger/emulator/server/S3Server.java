@@ -87,6 +87,7 @@ public final class S3Server implements Closeable {
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .handler(new AcceptLimiter())
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
             new AdaptiveRecvByteBufAllocator(2 << 10, 32 << 10, 256 << 10))
