@@ -470,6 +470,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [An interim response gave a store request another's response](fixed/store/store-interim-response.md)
 - [One truncated response counted as a damaged object](fixed/store/truncated-store-response.md)
 - [A secondary engine's large put ran on the first engine's store thread](fixed/store/large-put-on-wrong-thread.md)
+- [Sixteen unanswered TLS handshakes stalled the store requests for 10 s](fixed/store/unanswered-handshakes-block-connections.md)
+- [Three TLS settings of 0.3.0 could not reach the store](fixed/store/tls-settings-of-earlier-client.md)
 
 ## Fixed: structure
 

@@ -11,7 +11,7 @@ A takeover makes three store requests. On one core, Vert.x's HTTP client and the
 | Request | `OutgoingRequest`, changed in place and written as text | Three copies of an `SdkHttpRequest`, then `RequestOptions`, then Netty's request |
 | Signature | `SigV4Signer`, which a test compares with the SDK's on 2,000 random requests | The SDK's |
 | Connections | Netty's TLS and response decoder, under `ConnectionPool` | Vert.x's client and pool |
-| A burst | At most 16 connections are being opened to an address, and a request takes whichever is free first. Commits always open one | A connection for each request |
+| A burst | At most 16 connections are being opened to an address, not counting those older than 250 ms, and a request takes whichever is free first. Commits always open one | A connection for each request |
 
 Deadlines, the hedged download, the connection that stays open after an expired put, and the choice of addresses are unchanged, and so are the assertions of `S3ResponseTest`.
 A connection is now reused only after all bytes that came with its response are decoded, so a surplus response closes it.

@@ -1,16 +1,20 @@
 package io.orgledger.internal.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
 import io.vertx.core.AsyncResult;
+import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The connections of one shard, by address. A request takes the connection that was used last, so
@@ -23,6 +27,9 @@ final class ConnectionPool {
    * connections that are free by then, and more so the busier the thread is.
    */
   private static final int MAX_OPENING_COUNT = 16;
+
+  /** An older attempt to connect may have been lost, and no request counts on it any more. */
+  private static final long OPENING_TIMEOUT_MILLIS = 250;
 
   private static final long SWEEP_INTERVAL_SECONDS = 1;
 
@@ -55,8 +62,11 @@ final class ConnectionPool {
     /** Includes those that have been completed since. */
     private final Deque<Promise<StoreConnection>> leases = new ArrayDeque<>();
 
-    private int openingCount;
-    private int openCount;
+    /** The attempts to connect that have neither ended nor passed their timeout. */
+    private final Set<Future<StoreConnection>> openings = new HashSet<>();
+
+    /** Includes all attempts to connect. */
+    private int connectionCount;
 
     AddressPool(InetAddress address) {
       this.address = address;
@@ -77,24 +87,38 @@ final class ConnectionPool {
       } else {
         leases.addLast(lease);
       }
-      if (isUrgent || openingCount < MAX_OPENING_COUNT) {
-        openConnection();
+      if (isUrgent || openings.size() < MAX_OPENING_COUNT) {
+        openConnection(lease);
       }
     }
 
-    private void openConnection() {
-      openingCount++;
-      connector.openConnection(address, this::releaseConnection).onComplete(this::finishOpening);
+    private void openConnection(Promise<StoreConnection> lease) {
+      connectionCount++;
+      Future<StoreConnection> opening = connector.openConnection(address, this::releaseConnection);
+      openings.add(opening);
+      var timeout =
+          storeThread.schedule(
+              () -> {
+                openings.remove(opening);
+                openIfNeeded();
+              },
+              OPENING_TIMEOUT_MILLIS,
+              MILLISECONDS);
+      opening.onComplete(
+          opened -> {
+            timeout.cancel(false);
+            openings.remove(opening);
+            finishOpening(opened, lease);
+          });
     }
 
-    private void finishOpening(AsyncResult<StoreConnection> opened) {
-      openingCount--;
-      if (opened.failed()) {
-        failLease(opened.cause());
-      } else if (!opened.result().getChannel().isActive()) {
-        failLease(new IOException("Connection was closed"));
-      } else {
+    private void finishOpening(
+        AsyncResult<StoreConnection> opened, Promise<StoreConnection> lease) {
+      if (opened.succeeded() && opened.result().getChannel().isActive()) {
         addConnection(opened.result());
+      } else {
+        connectionCount--;
+        lease.tryFail(opened.failed() ? opened.cause() : new IOException("Connection was closed"));
       }
       // A later event, since a connection can fail inside its own start.
       storeThread.execute(this::openIfNeeded);
@@ -102,16 +126,9 @@ final class ConnectionPool {
 
     private void openIfNeeded() {
       removeCompletedLeases();
-      if (openingCount < Math.min(leases.size(), MAX_OPENING_COUNT)) {
-        openConnection();
-      }
-    }
-
-    /** Fails the first request, unless the remaining connections suffice for all. */
-    private void failLease(Throwable error) {
-      removeCompletedLeases();
-      if (leases.size() > openingCount) {
-        leases.removeFirst().fail(error);
+      if (openings.size() < Math.min(leases.size(), MAX_OPENING_COUNT)) {
+        // The leases before this one have an attempt each.
+        openConnection(leases.stream().skip(openings.size()).findFirst().orElseThrow());
       }
     }
 
@@ -120,8 +137,7 @@ final class ConnectionPool {
     }
 
     private void addConnection(StoreConnection connection) {
-      openCount++;
-      var unused = connection.getChannel().closeFuture().addListener(closed -> openCount--);
+      var unused = connection.getChannel().closeFuture().addListener(closed -> connectionCount--);
       releaseConnection(connection);
     }
 
@@ -148,7 +164,7 @@ final class ConnectionPool {
         closeConnection(idleConnections.removeFirst());
       }
       removeCompletedLeases();
-      if (openingCount + openCount == 0) {
+      if (connectionCount == 0) {
         pools.remove(address);
       } else {
         scheduleSweep();

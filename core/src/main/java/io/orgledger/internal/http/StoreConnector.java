@@ -16,11 +16,13 @@ import io.netty.handler.ssl.SslProvider;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the TCP and TLS connections to one endpoint. Store thread only. */
@@ -31,6 +33,10 @@ final class StoreConnector {
 
   private final ContextInternal context;
   private final StoreEndpoint endpoint;
+
+  /** The host without the brackets of IPv6, and without a trailing dot, which SNI forbids. */
+  private final String serverName;
+
   private final @Nullable Path trustedCertificates;
   private final Bootstrap bootstrap;
 
@@ -42,6 +48,7 @@ final class StoreConnector {
       ContextInternal context, StoreEndpoint endpoint, @Nullable Path trustedCertificates) {
     this.context = context;
     this.endpoint = endpoint;
+    serverName = endpoint.host().replaceAll("^\\[|[\\].]$", "");
     this.trustedCertificates = trustedCertificates;
     bootstrap =
         new Bootstrap()
@@ -62,14 +69,23 @@ final class StoreConnector {
     return tlsContext.compose(tls -> connect(address, tls, onIdle));
   }
 
-  private SslContext createTlsContext() throws SSLException {
-    // The JDK's TLS needs 3 times the CPU for new connections, and without C2 15 times for data.
+  private SslContext createTlsContext() throws Exception {
     SslContextBuilder builder =
-        SslContextBuilder.forClient()
-            .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
-            .endpointIdentificationAlgorithm("HTTPS");
+        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    // The JDK's TLS needs 3 times the CPU for new connections, and without C2 15 times for data.
+    // Netty's default ciphers are fewer than those of either provider.
+    if (OpenSsl.isAvailable()) {
+      builder.sslProvider(SslProvider.OPENSSL).ciphers(OpenSsl.availableOpenSslCipherSuites());
+    } else {
+      builder
+          .sslProvider(SslProvider.JDK)
+          .ciphers(List.of(SSLContext.getDefault().getDefaultSSLParameters().getCipherSuites()));
+    }
     if (trustedCertificates != null) {
-      builder.trustManager(trustedCertificates.toFile());
+      builder.trustManager(
+          new PemTrustOptions()
+              .addCertPath(trustedCertificates.toString())
+              .getTrustManagerFactory(context.owner()));
     }
     return builder.build();
   }
@@ -97,7 +113,6 @@ final class StoreConnector {
     // Otherwise the kernel accepts megabytes at once, and an upload shows no progress after that.
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, HttpExchange.MAX_UNSENT_BYTES);
     if (tls != null) {
-      String serverName = endpoint.host().replace("[", "").replace("]", "");
       channel
           .pipeline()
           .addLast("tls", tls.newHandler(channel.alloc(), serverName, endpoint.port()));

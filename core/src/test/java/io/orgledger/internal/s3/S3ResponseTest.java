@@ -34,6 +34,7 @@ import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
@@ -53,6 +54,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -793,6 +795,91 @@ class S3ResponseTest {
 
     assertThat(getObjectOverTls(directory, "ledger.s3.test")).contains("Absent");
     assertThat(lastRequest.connection().indicatedServerName()).isEqualTo("ledger.s3.test");
+  }
+
+  @Test
+  void sendsSniWithoutTheTrailingDotOfTheHost(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "ledger.s3.test");
+    setResponse(404, NO_SUCH_KEY);
+    Files.writeString(directory.resolve("hosts"), "127.0.0.1 ledger.s3.test.\n");
+
+    Process process =
+        startChildProcess(
+            directory,
+            SingleGetProcess.class,
+            "https://s3.test.:" + startServer(newTlsOptions(files).setSni(true)),
+            Map.of("JAVA_TOOL_OPTIONS", files.getTrustStoreOptions()));
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("Absent");
+    assertThat(lastRequest.connection().indicatedServerName()).isEqualTo("ledger.s3.test");
+  }
+
+  @Test
+  void trustsAnIndentedCertificate(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
+    Path indented =
+        Files.writeString(
+            directory.resolve("indented.pem"), Files.readString(files.certificate()).indent(4));
+    String endpoint = "https://localhost:" + startServer(newTlsOptions(files));
+    setResponse(404, NO_SUCH_KEY);
+
+    assertThat(getObject(createStore(newLocation(endpoint).setTrustedCertificates(indented))))
+        .isEqualTo(new Absent());
+  }
+
+  @Test
+  void reachesAServerWithOnlyChaCha20(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
+    HttpServerOptions options =
+        newTlsOptions(files)
+            .setEnabledSecureTransportProtocols(Set.of("TLSv1.2"))
+            .addEnabledCipherSuite("TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256")
+            .addEnabledCipherSuite("TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256");
+    StoreLocation.Builder location = newLocation("https://localhost:" + startServer(options));
+    setResponse(404, NO_SUCH_KEY);
+
+    assertThat(getObject(createStore(location.setTrustedCertificates(files.certificate()))))
+        .isEqualTo(new Absent());
+  }
+
+  @Test
+  void opensFurtherConnectionsWhileHandshakesAreUnanswered(@TempDir Path directory)
+      throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory, "localhost");
+    int port = startServer(newTlsOptions(files));
+    setResponse(404, NO_SUCH_KEY);
+    int stalledCount = 40;
+    AtomicInteger connectionCount = new AtomicInteger();
+    NetClient backend = loop.getStoreContext().owner().createNetClient();
+    int proxyPort =
+        loop.getStoreContext()
+            .owner()
+            .createNetServer()
+            .connectHandler(
+                socket -> {
+                  socket.pause();
+                  if (connectionCount.incrementAndGet() > stalledCount) {
+                    backend
+                        .connect(port, "127.0.0.1")
+                        .onSuccess(socket::pipeTo)
+                        .onSuccess(server -> server.pipeTo(socket));
+                  }
+                })
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    ObjectStore store =
+        createStore(
+            newLocation("https://localhost:" + proxyPort)
+                .setTrustedCertificates(files.certificate()));
+    for (int index = 0; index < stalledCount; index++) {
+      store.get(GetRequest.of("a" + index), result -> {});
+    }
+
+    // A slow machine may need a second attempt, which still precedes the handshakes' timeout.
+    GetResult first = getObject(store);
+
+    assertThat(first instanceof Failed ? getObject(store) : first).isEqualTo(new Absent());
   }
 
   /** Returns the output of a child JVM that trusts a certificate for {@code dnsName}. */
