@@ -90,6 +90,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Admitted writes of a burst of new keys timed out](fixed/http/burst-of-new-keys-times-out.md)
 - [An overloaded fleet stayed overloaded](fixed/http/overload-outlasts-its-cause.md)
 - [A flood of one organization's reads delayed all others](fixed/http/flood-of-reads.md)
+- [A saturated replica starved its own history, and refused writes](fixed/http/saturation-starves-interval-objects.md)
 - [A short overload caused refusals for half a minute](fixed/http/short-overload-refuses-attempts.md)
 - [A gzip body got 200 without the events of its damaged second member](fixed/http/damaged-gzip-member-drops-events.md)
 - [A deeply nested member of a `paid` answer left the invoice collecting](fixed/http/deep-answer-member.md)

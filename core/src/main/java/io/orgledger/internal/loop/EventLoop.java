@@ -210,24 +210,32 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
                 }));
   }
 
+  /** With one thread, steps follow each slice, and do not wait for the rest of the batch. */
   @Override
   public void computeInSteps(BooleanSupplier step, Runnable onComplete) {
-    if (storeContext.nettyEventLoop().inEventLoop()) {
-      Scheduler.super.computeInSteps(step, onComplete);
-    } else {
-      storeContext.runOnContext(unused -> runStep(step, onComplete));
-    }
+    long nowNanos = System.nanoTime();
+    storeContext.runOnContext(unused -> runSteps(step, onComplete, nowNanos));
   }
 
-  private void runStep(BooleanSupplier step, Runnable onComplete) {
+  /** Runs for half as long as the thread's other work did, and so gets a third of a busy thread. */
+  private void runSteps(BooleanSupplier step, Runnable onComplete, long scheduledNanos) {
+    long startNanos = System.nanoTime();
+    long limitNanos = Math.min(SLICE_NANOS, (startNanos - scheduledNanos) / 2);
     runComputation(
         () -> {
-          if (step.getAsBoolean()) {
-            execute(onComplete);
-          } else if (!stopped) {
-            // A timer runs only after the next poll for the store's I/O.
-            storeContext.nettyEventLoop().schedule(() -> runStep(step, onComplete), 0, NANOSECONDS);
+          while (!step.getAsBoolean()) {
+            long nowNanos = System.nanoTime();
+            if (stopped) {
+              return;
+            } else if (nowNanos - startNanos >= limitNanos) {
+              // A timer runs only after the next poll for the store's I/O.
+              storeContext
+                  .nettyEventLoop()
+                  .schedule(() -> runSteps(step, onComplete, nowNanos), 0, NANOSECONDS);
+              return;
+            }
           }
+          execute(onComplete);
         });
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,22 @@ class EventLoopTest {
       assertThat(completesOnProtocolThread.get()).isTrue();
       assertThat(stepCount).hasValue(3);
     }
+  }
+
+  @Test
+  void computesStepsWithoutWaitingForEachPassThroughEventQueue() throws Exception {
+    var stepCount = new AtomicInteger();
+    var stepCountAfterBatch = new CompletableFuture<Integer>();
+    loop.execute(
+        () -> {
+          loop.computeInSteps(() -> stepCount.incrementAndGet() == 20, () -> {});
+          for (int index = 0; index < 100; index++) {
+            loop.execute(() -> LockSupport.parkNanos(MILLISECONDS.toNanos(10)));
+          }
+          loop.execute(() -> stepCountAfterBatch.complete(stepCount.get()));
+        });
+
+    assertThat(stepCountAfterBatch.get()).isEqualTo(20);
   }
 
   @Test
