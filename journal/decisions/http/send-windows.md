@@ -92,7 +92,9 @@ Three one-core replicas that lose one at 55% of their capacity still need 25 s t
 ## Open
 
 - **A holder does not refuse by itself.** Windows of 16 bound its backlog at 6,400 among 400 replicas, and at 64 for each Java client. With 30 simulated replicas that were all slowed for 18 s, through the HTTP interface but without its early refusal, the median write still took 15 s, and the p99 needed 9 s afterwards. It could refuse what arrives after the first 150 ms of a pass through its event queue.
+  `SlowHolderScenarioTest` shows it: among 100 replicas, 3,245 of that holder's 10,000 writes end as `unknown`, and 1,782 are saved. Other holders' writes take at most 173 ms.
+  **Failed attempt:** windows that shrink to 2 or 4 after a receipt of over 1 to 3 s. That halved the unknown outcomes, but only 487 writes were saved, probably since each packet then had fewer requests.
 - **Cold keys take most of the CPU of a burst.** Loaded keys are refused with them, since the early refusal does not know the keys.
 - **Retries compete with new writes.** Latency is normal once the callers' backlog has drained, which takes as long as the spare capacity needs.
-- **The collector takes a third of the CPU at saturation**, since a full page cache keeps the heap above the threshold for marking. A smaller cache was not tried.
+- **The collector takes a third of the CPU at saturation**, since a full page cache keeps the heap above the threshold for marking. A cache of 120 MB in place of 179 took 32% against 35% in one run, with as many cycles of marking.
 - Requests that wait for pages pass no `QueueLimit`. The estimates of `QueueLimit` for links are now needed only at feature level 2 and for heavy keys.
