@@ -293,6 +293,11 @@ public final class HeldKey {
     return requestCount;
   }
 
+  /** Returns the mean rate since the start of the round. */
+  public double getRequestsPerSecond(long nowNanos) {
+    return 1e9 * requestCount / Math.max(1, nowNanos - roundStartNanos);
+  }
+
   public long getLastUseNanos() {
     return lastUseNanos;
   }

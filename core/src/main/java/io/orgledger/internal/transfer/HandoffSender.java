@@ -22,6 +22,7 @@ import io.orgledger.internal.routing.PeerOutbox;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -155,14 +156,21 @@ final class HandoffSender {
                 .map(Member::logId)
                 .toList()
                 .equals(List.of(placement.getLogId()));
+    List<HeldKey> displacedKeys = new ArrayList<>();
     for (HeldKey held : keepsAllKeys ? List.<HeldKey>of() : keys.getKeys()) {
       Member winner = contenders.findPreferredOwner(held.getListing().getKeyHash());
-      if (winner == null
-          || winner.logId() != placement.getLogId()
-          || moves.containsKey(held.getKey())) {
+      if (moves.containsKey(held.getKey())) {
         enqueueIfEligible(held);
+      } else if (winner == null || winner.logId() != placement.getLogId()) {
+        displacedKeys.add(held);
       }
     }
+    if (placement.isShedding()) {
+      // Each move costs a starved core the same, and a few keys have most of its requests.
+      long nowNanos = scheduler.getNanos();
+      displacedKeys.sort(Comparator.comparingDouble(held -> -held.getRequestsPerSecond(nowNanos)));
+    }
+    displacedKeys.forEach(this::enqueueIfEligible);
     requesterLogIds.removeIf(logId -> !view.isLive(logId));
     submitTaskIfIdle();
   }

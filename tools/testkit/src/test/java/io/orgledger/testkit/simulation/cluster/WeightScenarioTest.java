@@ -3,10 +3,13 @@ package io.orgledger.testkit.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.peer.WeightSettings;
+import io.orgledger.internal.placement.Advertisement;
+import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,39 @@ class WeightScenarioTest {
     world.runFor(Duration.ofSeconds(10));
 
     assertThat(large.getHeldKeyCount()).isBetween(270, 330);
+  }
+
+  @Test
+  void proposesBusiestKeyFirstAfterReducingWeight() {
+    SimulatedReplica holder = startReplica("a", 1);
+    SimulatedReplica peer = startReplica("b", 1);
+    world.runFor(Duration.ofSeconds(5));
+    writeKeys(holder);
+    String busyKey = Scenario.findKeys("a", "b").findFirst().orElseThrow();
+    for (int index = 0; index < 20; index++) {
+      var write = cluster.createWrite(busyKey, Action.Kind.PUT, 0, 1, /* timestamped= */ true);
+      world.waitUntil(
+          cluster.submitWrite(holder, write, Scenario.TIMEOUT)::isDone, Scenario.TIMEOUT);
+    }
+    List<String> proposedKeys = new ArrayList<>();
+    world
+        .getNetwork()
+        .addSendObserver(
+            message ->
+                message
+                    .getOwnership()
+                    .getProposalsList()
+                    .forEach(proposal -> proposedKeys.addAll(proposal.getKeysList())));
+
+    var reduced =
+        new Advertisement(1, 1, Advertisement.MIN_WEIGHT, List.of(), List.of(), LoadClass.NORMAL);
+    ViewFilter filter =
+        member -> member.name().equals("a") ? member.withAdvertisement(reduced) : member;
+    peer.setViewFilter(filter);
+    holder.setViewFilter(filter);
+    world.waitUntil(() -> peer.holdsKey(busyKey), Scenario.TIMEOUT);
+
+    assertThat(proposedKeys).hasSizeGreaterThan(100).startsWith(busyKey);
   }
 
   private SimulatedReplica startReplica(String name, double weight) {
