@@ -118,6 +118,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [head-writes](decisions/ownership/head-writes.md) | The takeover's head put saves the waiting writes | Limited by [head-writes-and-history](decisions/ownership/head-writes-and-history.md) |
 | [head-writes-and-history](decisions/ownership/head-writes-and-history.md) | No head saves a write while the history is on | Current |
 | [early-end](decisions/ownership/early-end.md) | A key whose writes are saved is offered before its release | Current |
+| [forward-tail](decisions/ownership/forward-tail.md) | A slow forward is not repeated; a starved holder gives up its busiest keys first | Current |
 | [quick-deploy-routing](decisions/ownership/quick-deploy-routing.md) | First attempts skip members that cannot hold the key | Extended by [deploy-tail](decisions/ownership/deploy-tail.md) |
 | [deploy-tail](decisions/ownership/deploy-tail.md) | The slowest writes of a quick deploy, traced; prefetches after a kill | Current |
 | [fleet-restart](decisions/ownership/fleet-restart.md) | A restart of the whole fleet | Current |
