@@ -23,6 +23,8 @@ final class LoadSampler {
 
   private static final int MAX_STARVED_CPU_PERCENT = 30;
 
+  private static final int MAX_UNSATURATED_CPU_PERCENT = 70;
+
   private static final int HIGH_DELAY_MICROS = 8_000;
   static final int MIN_SATURATED_DELAY_MICROS = 50_000;
 
@@ -59,6 +61,11 @@ final class LoadSampler {
     /** Returns whether requests arrive faster than the replica reads them. */
     boolean isSaturated() {
       return meanDelayMicros >= MIN_SATURATED_DELAY_MICROS && loadPercent > MAX_STARVED_CPU_PERCENT;
+    }
+
+    /** A guest counts part of its stolen time as CPU time, so a starved process can show 60%. */
+    boolean isBelowWholeCore() {
+      return cpuPercent <= MAX_UNSATURATED_CPU_PERCENT;
     }
 
     /** Returns whether a delay cannot come from the replica's own work. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * rise that ends in another overload doubles the wait before the next.
  *
  * <p>A replica with a standing backlog and little CPU time is <em>starved</em>. It would never
- * reach the messages of a handoff, so it takes the lowest fraction and seals its log. See
+ * reach the messages of a handoff, so it takes the lowest fraction and seals its log. In a large
+ * fleet that is faster than any handoff from a saturated core, so less evidence suffices. See
  * journal/decisions/ownership/weights.md.
  */
 final class WeightController {
@@ -30,7 +31,7 @@ final class WeightController {
   private static final int SATURATED_DELAY_MICROS = 100_000;
   private static final int MIN_DELAY_RATIO = 4;
 
-  /** Few members can have a dominant key, so even busy peers can take the other keys of those. */
+  /** The keys of such a member add little to any peer, also if they all move at once. */
   private static final double MAX_NEGLIGIBLE_SHARE = 1.0 / 32;
 
   /** Outlasts a garbage collection, a pause and the takeovers after a crash. */
@@ -126,7 +127,8 @@ final class WeightController {
     int peerDelayMicros = rule.computeMedian(LoadReport::getQueueDelayMicros);
     boolean isSaturated = delayMicros >= SATURATED_DELAY_MICROS;
     boolean isFlooded = hasDominantKey && isSaturated;
-    boolean ignoresPeerLoad = isFlooded && rule.computeOwnShare() <= MAX_NEGLIGIBLE_SHARE;
+    boolean isNegligible = rule.computeOwnShare() <= MAX_NEGLIGIBLE_SHARE;
+    boolean ignoresPeerLoad = isFlooded && isNegligible;
     boolean isSlow =
         (ignoresPeerLoad ? !rule.peerLoads().isEmpty() : rule.hasCalmPeers())
             && period.isDelayed()
@@ -135,10 +137,11 @@ final class WeightController {
     boolean hasTransientWork = periodCount <= WARM_UP_PERIOD_COUNT || rule.isRecovering();
     boolean isStarved =
         isSlow
-            && period.minDelayMicros() >= SATURATED_DELAY_MICROS
-            && period.isShortOfCpu()
-            && !hasDominantKey;
-    boolean isOverloaded = isSlow && (!hasTransientWork || period.isShortOfCpu());
+            && !hasDominantKey
+            && (isNegligible
+                ? isSaturated && period.isBelowWholeCore()
+                : period.minDelayMicros() >= SATURATED_DELAY_MICROS && period.isShortOfCpu());
+    boolean isOverloaded = isStarved || (isSlow && (!hasTransientWork || period.isShortOfCpu()));
     boolean isCalm =
         rule.peerLoads().isEmpty()
             || delayMicros <= Math.max(LOW_DELAY_MICROS, 2 * peerDelayMicros);
@@ -155,14 +158,17 @@ final class WeightController {
     boolean isFirst = fraction == 1 && !hasDominantKey;
     if (isStarved && fraction > MIN_FRACTION) {
       claim = LoadClass.STARVED;
+      // A withdrawal has half of its usual time to end the backlog.
       boolean isDue =
           starvedPeriodCount
                   >= (hasTransientWork ? BUSY_STARVED_PERIOD_COUNT : STARVED_PERIOD_COUNT)
-              && overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT;
+              && overloadedPeriodCount >= OVERLOADED_PERIOD_COUNT
+              && periodCount >= moveEndPeriod - RELIEF_PERIOD_COUNT / 2;
       if (isDue && rule.mayYield(LoadClass.STARVED, fraction - MIN_FRACTION)) {
         reduceFraction(MIN_FRACTION);
         return Decision.REDUCE_AND_SEAL;
       }
+      return Decision.KEEP;
     } else if (isOverloaded && fraction > MIN_FRACTION) {
       boolean isNearlyLasting = lastingPeriodCount >= LASTING_PERIOD_COUNT - CLAIM_PERIOD_COUNT;
       claim = isSaturated || !isFirst || isNearlyLasting ? LoadClass.IMPAIRED : null;
