@@ -241,6 +241,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: membership
 
+- [A fault of a shard made every replica probe it several times a second](fixed/membership/shared-fault-makes-all-probe.md)
 - [A restart in a fleet of two skipped the join](fixed/membership/restart-among-two-skips-join.md)
 - [A shard that was slow for all sealed healthy replicas](fixed/membership/slow-shard-seals-healthy-replicas.md)
 - [A mild fault of most replicas moved all load to the rest](fixed/membership/mild-fault-seals-majority.md)
@@ -460,6 +461,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: store
 
+- [A stalled shard got a connection for every attempt](fixed/store/stalled-shard-gets-connection-storm.md)
 - [Deletions that could not succeed were retried forever](fixed/store/deletes-retried-forever.md)
 - [A large put that had landed was repeated without bound](fixed/store/early-rejection-of-large-put.md)
 - [A failed size probe counted as passed](fixed/store/failed-size-probe-passes.md)

@@ -7,4 +7,6 @@ In one run of 76 behind a proxy that appeared saturated, timeouts of all large p
 
 **Probable cause.** A put that times out keeps its connection for 60 s.
 
-**No attempt, and no test.** One run of `acceptance.jar local --replica-count 74` exhausted its own file descriptors and threads, and gave no result.
+[The bound for a stalled shard](../fixed/store/stalled-shard-gets-connection-storm.md) does not apply while other puts succeed. The emulator now stops accepting connections before it runs out of descriptors.
+
+**No test.** One run of `acceptance.jar local --replica-count 74` exhausted its own file descriptors and threads, and gave no result.

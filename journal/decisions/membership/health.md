@@ -58,7 +58,7 @@ From a cut between replicas and the store until the seal is in every view; 16 si
 | 1 | 1,380, 1,510 ms | 1,240, 1,340 ms |
 | 7 | 1,560, 1,700 ms | 1,350, 1,720 ms |
 
-The longest time for 7 rose from 1,760 to 2,250 ms. In a store that fails for everyone, each replica sends one or two probes a second.
+The longest time for 7 rose from 1,760 to 2,250 ms. In a store that fails for everyone, each replica sends [about one probe a second](../../bugs/fixed/membership/shared-fault-makes-all-probe.md).
 
 ## Failures and wrong guesses
 

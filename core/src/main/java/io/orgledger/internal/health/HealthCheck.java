@@ -68,6 +68,9 @@ public final class HealthCheck {
   /** This many trials in a row without a result take about 5 s. */
   private static final int LASTING_SYMPTOM_COMPARISON_COUNT = 8;
 
+  /** From then on every replica may be probing. With this interval it stays impaired. */
+  private static final int SHARED_SYMPTOM_INTERVAL_TICKS = RECOVERY_TICKS - COMPARISON_TICKS;
+
   /** A symptom of a shard counts as shared for this long after a peer's trial of that shard. */
   private static final int SHARED_SYMPTOM_TICKS = 100;
 
@@ -147,6 +150,10 @@ public final class HealthCheck {
   private boolean hasWorkingControlShard;
   private String lastSymptom = "";
   private int undecidedComparisonCount;
+
+  /** The shard whose probe had not succeeded in the latest of those trials, or -1. */
+  private int undecidedShardIndex = -1;
+
   private ProbeTarget faultTarget = ProbeTarget.ofShard(0);
   private long lastComparisonTick = NEVER;
   private long lastLossTick = NEVER;
@@ -190,11 +197,15 @@ public final class HealthCheck {
 
   /** Returns a lasting symptom that no peer is known to lack, or null. */
   public @Nullable String findSharedSymptom() {
-    return fault == null
-            && undecidedComparisonCount >= LASTING_SYMPTOM_COMPARISON_COUNT
-            && clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS
+    return hasLastingSymptom()
         ? lastSymptom + ", and no peer does better"
         : clockCheck.findSharedSymptom();
+  }
+
+  private boolean hasLastingSymptom() {
+    return fault == null
+        && undecidedComparisonCount >= LASTING_SYMPTOM_COMPARISON_COUNT
+        && clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS;
   }
 
   /** Returns whether this replica could take the keys of a peer whose clock is skewed. */
@@ -246,8 +257,7 @@ public final class HealthCheck {
     }
     if (comparison != null) {
       continueComparison(comparison);
-    } else if (clock.getTicksSince(lastComparisonTick)
-            >= (isUrgent ? COMPARISON_TICKS : CHECK_INTERVAL_TICKS)
+    } else if (clock.getTicksSince(lastComparisonTick) >= getIntervalTicks(isUrgent)
         && !overlay.getPeers().isEmpty()) {
       int shardIndex = fault != null ? faultTarget.shardIndex() : healthSignals.takeSuspectShard();
       if (shardIndex >= 0) {
@@ -260,6 +270,13 @@ public final class HealthCheck {
     }
   }
 
+  private int getIntervalTicks(boolean isUrgent) {
+    if (hasLastingSymptom()) {
+      return SHARED_SYMPTOM_INTERVAL_TICKS;
+    }
+    return isUrgent ? COMPARISON_TICKS : CHECK_INTERVAL_TICKS;
+  }
+
   private void startComparison(ProbeTarget target, boolean asksPeers) {
     trialCount.increment();
     lastComparisonTick = clock.getTick();
@@ -269,7 +286,11 @@ public final class HealthCheck {
             : target.createProbe(store, retryingStore, random, () -> {});
     comparison = new ProbeComparison(target, clock.getTick(), probe, asksPeers);
     comparison.sendAttempt();
-    if (asksPeers && fault == null && !hasWorkingControlShard && store.getShardCount() > 1) {
+    // A fault takes a second loss, so a trial without a reference needs no control.
+    if (reference != null
+        && fault == null
+        && !hasWorkingControlShard
+        && store.getShardCount() > 1) {
       // Adjacent shards may share a machine.
       int shardIndex = (target.shardIndex() + store.getShardCount() / 2) % store.getShardCount();
       comparison.controlProbe = new ShardProbe(store, shardIndex, "", random, () -> {});
@@ -315,6 +336,7 @@ public final class HealthCheck {
           lastImpairmentTick = clock.getTick();
           lastSymptom = symptom;
           undecidedComparisonCount++;
+          undecidedShardIndex = current.probe.hasSucceeded() ? -1 : current.target.shardIndex();
         }
         endComparisons();
         if (!current.asksPeers || hasTransferFault()) {
@@ -435,7 +457,9 @@ public final class HealthCheck {
     boolean isImpaired =
         clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS || healthSignals.hasRecentPause();
     // Two replicas that have each lost another shard must not yield to each other.
-    if (!canTakeKeys() || (isImpaired && !request.getShardSilent())) {
+    if (!canTakeKeys()
+        || (isImpaired && !request.getShardSilent())
+        || (hasLastingSymptom() && request.getShardIndex() == undecidedShardIndex)) {
       return;
     }
     ProbeResult result =

@@ -55,6 +55,7 @@ final class HttpExchange {
   private final StoreDialect dialect;
   private final HostAddresses addresses;
   private final RequestLimiter limiter;
+  private final StallGate gate;
   private final Urgency urgency;
   private final Promise<HttpReply> promise = Promise.promise();
   private final Promise<StoreConnection> lease = Promise.promise();
@@ -79,12 +80,14 @@ final class HttpExchange {
       StoreDialect dialect,
       HostAddresses addresses,
       RequestLimiter limiter,
+      StallGate gate,
       Urgency urgency) {
     this.context = context;
     this.connections = connections;
     this.dialect = dialect;
     this.addresses = addresses;
     this.limiter = limiter;
+    this.gate = gate;
     this.urgency = urgency;
   }
 
@@ -103,8 +106,8 @@ final class HttpExchange {
     if (!isHedge && isGet) {
       hedgeSender = () -> sendHedge(signed, requestKey, baseTimeoutMillis);
     }
-    addresses
-        .startAttempt(requestKey)
+    gate.admitRequest(isWrite, urgency == Urgency.COMMIT, promise.future())
+        .compose(unused -> addresses.startAttempt(requestKey))
         .compose(this::acquirePermit)
         .onComplete(
             address -> acquireConnection(address, signed, body, baseTimeoutMillis),
@@ -140,7 +143,7 @@ final class HttpExchange {
   private void sendHedge(OutgoingRequest signed, Object requestKey, long baseTimeoutMillis) {
     hedgeSender = null;
     HttpExchange hedge =
-        new HttpExchange(context, connections, dialect, addresses, limiter, urgency);
+        new HttpExchange(context, connections, dialect, addresses, limiter, gate, urgency);
     hedge.isHedge = true;
     hedge
         .sendRequest(signed, requestKey, ByteString.EMPTY, baseTimeoutMillis)
@@ -266,6 +269,9 @@ final class HttpExchange {
     @Override
     public void onEnd() {
       connection = null;
+      if (isWrite && promise.future().failed()) {
+        gate.recordLateResponse();
+      }
       HttpResponse response = requireNonNull(head);
       promise.tryComplete(
           new HttpReply(

@@ -54,6 +54,7 @@ public final class HttpObjectStore implements ObjectStore {
   private final ConnectionPool connections;
   private final HostAddresses addresses;
   private final RequestLimiter limiter;
+  private final StallGate gate;
   private final ServerClock clock = new ServerClock();
   private final LargePutSender largePutSender = new LargePutSender(this);
   private final WarningLog warningLog = new WarningLog(HttpObjectStore.class);
@@ -89,6 +90,7 @@ public final class HttpObjectStore implements ObjectStore {
             () -> HostAddresses.resolveHost(context.owner(), dialect.getEndpoint().host()),
             loop::getNanos);
     limiter = new RequestLimiter(task -> context.runOnContext(unused -> task.run()));
+    gate = new StallGate(context.nettyEventLoop());
     for (Method method : Method.values()) {
       requestCounters.put(
           method,
@@ -237,7 +239,7 @@ public final class HttpObjectStore implements ObjectStore {
   }
 
   private HttpExchange createExchange(Urgency urgency) {
-    return new HttpExchange(context, connections, dialect, addresses, limiter, urgency);
+    return new HttpExchange(context, connections, dialect, addresses, limiter, gate, urgency);
   }
 
   /**

@@ -24,7 +24,11 @@ final class AttemptBudget {
   /** Well below the time for which monitors let a root stay unchanged. */
   private static final long MAX_PUT_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
+  /** More would only multiply the connections to a shard that has stalled. */
+  private static final int MAX_UNANSWERED_HEDGE_COUNT = 8;
+
   private int tokenCount = MAX_TOKEN_COUNT;
+  private int unansweredHedgeCount;
   private double throttledPutShare;
 
   void recordResult(Object result) {
@@ -37,7 +41,20 @@ final class AttemptBudget {
   void recordPutResult(ObjectStore.PutResult result) {
     boolean isThrottled = result instanceof Failed failed && failed.kind() == FailureKind.THROTTLED;
     throttledPutShare += SAMPLE_WEIGHT * ((isThrottled ? 1 : 0) - throttledPutShare);
+    if (!(result instanceof Failed)) {
+      unansweredHedgeCount = 0;
+    }
     recordResult(result);
+  }
+
+  /** Counts a hedge that is no commit. */
+  void recordHedge() {
+    unansweredHedgeCount++;
+  }
+
+  /** Returns whether the shard has answered no put since several such hedges. */
+  boolean hasUnansweredHedges() {
+    return unansweredHedgeCount >= MAX_UNANSWERED_HEDGE_COUNT;
   }
 
   /**

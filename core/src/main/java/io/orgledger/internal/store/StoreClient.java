@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -560,9 +561,8 @@ public final class StoreClient {
         sendAttempt();
       } else if (isAllowed
           && pendingAttemptCount > 0
-          && scheduler.getNanos() - lastAttemptNanos >= hedgeDelayNanos / 2
-          && shared.getBudget(name).tryAcquireRetry()) {
-        sendPut();
+          && scheduler.getNanos() - lastAttemptNanos >= hedgeDelayNanos / 2) {
+        sendHedgeIf(AttemptBudget::tryAcquireRetry);
       }
       scheduleHedge(2 * hedgeDelayNanos);
     }
@@ -579,7 +579,16 @@ public final class StoreClient {
 
     @Override
     public void sendAttempt() {
-      if (isPending() && shared.getBudget(name).tryAcquireHedge()) {
+      sendHedgeIf(AttemptBudget::tryAcquireHedge);
+    }
+
+    private void sendHedgeIf(Predicate<AttemptBudget> acquireToken) {
+      AttemptBudget budget = shared.getBudget(name);
+      boolean isCommit = StoreRequest.of(StoreRequest.Method.PUT, name).isCommit();
+      if (isPending() && (isCommit || !budget.hasUnansweredHedges()) && acquireToken.test(budget)) {
+        if (!isCommit) {
+          budget.recordHedge();
+        }
         sendPut();
       }
     }

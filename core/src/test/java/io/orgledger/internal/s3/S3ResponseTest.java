@@ -370,8 +370,9 @@ class S3ResponseTest {
     ObjectStore store =
         createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
     AtomicInteger putCount = new AtomicInteger();
-    handler = request -> putCount.incrementAndGet();
+    handler = handleOtherRequests(request -> putCount.incrementAndGet());
     while (putCount.get() < RequestLimiter.MAX_REQUEST_COUNT) {
+      sendAnsweredPut(store);
       sendPutsAndWait(store, 256);
     }
 
@@ -386,15 +387,43 @@ class S3ResponseTest {
   }
 
   @Test
+  void opensFewConnectionsToStalledShardAndResumesAfterItsLateResponses() throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+    var resumption = new CompletableFuture<Void>();
+    AtomicInteger putCount = new AtomicInteger();
+    handler =
+        request -> {
+          putCount.incrementAndGet();
+          var unused = resumption.thenRun(() -> request.response().putHeader("ETag", "1").end());
+        };
+    sendPutsAndWait(store, 20);
+    putCount.set(0);
+    sendPutsAndWait(store, 20);
+    assertThat(putCount.get()).as("trial count").isBetween(1, 2);
+
+    var results = new LinkedBlockingQueue<PutResult>();
+    for (int index = 0; index < 20; index++) {
+      store.put("b" + index, ByteString.EMPTY, PutCondition.NONE, results::add);
+    }
+    resumption.complete(null);
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(results.take()).isInstanceOf(ObjectStore.Accepted.class);
+    }
+  }
+
+  @Test
   void boundsConnectionsOfExpiredPutsByHeap(@TempDir Path directory) throws Exception {
     int maxConnectionCount = (32 << 20) / (56 << 10);
     AtomicInteger putCount = new AtomicInteger();
     Semaphore closedConnections = new Semaphore(0);
     handler =
-        request -> {
-          request.connection().closeHandler(unused -> closedConnections.release());
-          putCount.incrementAndGet();
-        };
+        handleOtherRequests(
+            request -> {
+              request.connection().closeHandler(unused -> closedConnections.release());
+              putCount.incrementAndGet();
+            });
     Process process =
         startChildProcess(
             directory,
@@ -975,6 +1004,7 @@ class S3ResponseTest {
       try {
         ObjectStore store = test.createStore(newLocation(arguments[0]));
         while (System.in.read() >= 0) {
+          sendAnsweredPut(store);
           sendPutsAndWait(store, 400);
           System.out.println("expired");
         }
@@ -990,6 +1020,23 @@ class S3ResponseTest {
       store.put("a" + index, ByteString.EMPTY, PutCondition.NONE, result -> ended.countDown());
     }
     ended.await();
+  }
+
+  /** After this put the shard no longer counts as stalled. */
+  private static void sendAnsweredPut(ObjectStore store) throws Exception {
+    S3ResponseTest.<PutResult>awaitCallback(
+        done -> store.put("answered", ByteString.EMPTY, PutCondition.NONE, done));
+  }
+
+  private static Handler<HttpServerRequest> handleOtherRequests(
+      Handler<HttpServerRequest> otherHandler) {
+    return request -> {
+      if (request.path().endsWith("/answered")) {
+        request.response().putHeader("Connection", "close").putHeader("ETag", "\"1\"").end();
+      } else {
+        otherHandler.handle(request);
+      }
+    };
   }
 
   /** Prints the outcome of one compare-and-swap that is hedged before its first timeout. */

@@ -6,8 +6,12 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.ManualScheduler;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PendingSwapTest {
@@ -35,6 +39,35 @@ class PendingSwapTest {
 
     assertThat(reference.get()).isNull();
     assertThat(swap.hasPendingAttempt()).isFalse();
+  }
+
+  @Test
+  void hedgesOnlyCommitsAndFewOtherPutsUntilShardAnswers() {
+    var scheduler = new ManualScheduler();
+    List<Consumer<ObjectStore.PutResult>> pendingPuts = new ArrayList<>();
+    var store =
+        new ForwardingObjectStore(
+            new InMemoryObjectStore(new TreeMap<>(), scheduler::execute, 1000)) {
+          @Override
+          public void put(
+              String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+            pendingPuts.add(callback);
+          }
+        };
+    var client = new StoreClient(store, scheduler, () -> true);
+    ToIntFunction<String> countAttempts =
+        name -> {
+          int startCount = pendingPuts.size();
+          client.compareAndSwap(name, ByteString.EMPTY, null, 50_000_000, result -> {});
+          scheduler.runFor(Duration.ofSeconds(2));
+          return pendingPuts.size() - startCount;
+        };
+
+    assertThat(Stream.of("a", "b", "c", "d").map(ObjectNames::getHeadName).mapToInt(countAttempts))
+        .containsExactly(4, 4, 3, 1);
+    assertThat(countAttempts.applyAsInt(ObjectNames.getRootName(1))).isEqualTo(4);
+    pendingPuts.get(0).accept(new ObjectStore.Accepted("1"));
+    assertThat(countAttempts.applyAsInt(ObjectNames.getHeadName("e"))).isEqualTo(4);
   }
 
   /** Like those of a segment, the callbacks have the body. */

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -501,6 +502,28 @@ class HealthTest {
       replica.getProcess().pauseRepeatedly(PAUSE_DURATION, RUN_DURATION);
     }
     assertAllStayReady();
+  }
+
+  @SeededTest
+  void probesRarelyWhileShardIsSlowOrSilentForAll(long seed) {
+    int replicaCount = 12;
+    int durationSeconds = 20;
+    startCluster(seed, replicaCount, 2);
+    Predicate<StoreRequest> isSecondShard = request -> store.getShardIndex(request.name()) == 1;
+    AtomicInteger putCount = new AtomicInteger();
+    store.addRule(
+        request -> {
+          putCount.addAndGet(request.isPut(ObjectNames.PROBE_PREFIX) ? 1 : 0);
+          return isSecondShard.test(request);
+        },
+        seed % 2 == 0 ? StoreFault.NONE : StoreFault.TIME_OUT,
+        STORE_DELAY);
+    loaded.runLoad(loaded.replicas, Duration.ofSeconds(10));
+
+    putCount.set(0);
+    loaded.runLoad(loaded.replicas, Duration.ofSeconds(durationSeconds));
+
+    assertThat(putCount.get()).isPositive().isLessThan(2 * replicaCount * durationSeconds);
   }
 
   @SeededTest
