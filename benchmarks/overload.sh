@@ -6,6 +6,7 @@
 #
 #   REPLICA_CPUS, SUPPORT_CPUS  a core for each replica, and those of the store and the generator
 #   KEYS, RATE                  20,000 keys, and the writes/s outside a burst
+#   BURST_FACTOR                the multiple of RATE in a burst (4)
 #   DURATION                    the measured period (45s)
 #   LAUNCHER, PRELOAD_DIRECTORY see bench.sh
 #   REPORT_FILE                 keeps the JSON report
@@ -20,7 +21,7 @@ flags=(--replicas "$(awk -F: '{ print NF }' <<<"$replica_cpus")" --replica-cpus 
   --rate "${RATE:-10000}" --distribution uniform --batch 10 --property-bytes 400
   --listings 0.005 --backoff-ms 100 --warm-up 12s --fault-after 5s --duration "${DURATION:-45s}"
   --retry-timeout 30s)
-burst=(--scenario burst --burst-factor 4 --fault-duration 10s)
+burst=(--scenario burst --burst-factor "${BURST_FACTOR:-4}" --fault-duration 10s)
 deploy=(--scenario rolling-restart --fault-duration 15s)
 
 case ${1:-} in
