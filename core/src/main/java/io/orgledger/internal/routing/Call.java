@@ -151,6 +151,16 @@ public final class Call {
     return request.getNoTakeover() && request.getKind() == Request.Kind.KIND_QUERY;
   }
 
+  /**
+   * A peer's call that waits for a cold key expires a tenth of its timeout early, so that the peer
+   * learns before its own deadline that the write was not applied.
+   */
+  long getExpiryNanos() {
+    return coldWait == ColdWait.LOAD && callback == null
+        ? deadlineNanos - (deadlineNanos - arrivalNanos) / 10
+        : deadlineNanos;
+  }
+
   /** Returns whether this replica has forwarded the call before. */
   public boolean wasForwarded() {
     return attempt > 0;

@@ -68,10 +68,10 @@ final class CallSweeper {
     cutOffCount = metrics.getCounter(CUT_OFF_COUNTER);
   }
 
-  /** Covers the deadline of a call that has just become pending. */
+  /** Covers the expiry of a call that has just become pending, or started to wait for a key. */
   void watchDeadline(Call call) {
     scheduleSweep();
-    scanNoLaterThan(call.deadlineNanos);
+    scanNoLaterThan(call.getExpiryNanos());
   }
 
   /** Covers the forward that has just been sent for {@code call}. */
@@ -108,7 +108,7 @@ final class CallSweeper {
     long nowNanos = scheduler.getNanos();
     Set<Long> unresponsiveLogIds = new LinkedHashSet<>();
     for (Call call : selectOverdueCalls(nowNanos)) {
-      if (nowNanos - call.deadlineNanos >= 0) {
+      if (nowNanos - call.getExpiryNanos() >= 0) {
         timeoutCount.increment();
         responder.expireCall(call, ErrorResponses.TIMEOUT, false);
       } else {
@@ -152,9 +152,9 @@ final class CallSweeper {
           }
           long silenceNanos = call.sentNanos + UNRESPONSIVE_NANOS + 1;
           long dueNanos =
-              call.location == Location.FORWARDED && silenceNanos - call.deadlineNanos < 0
+              call.location == Location.FORWARDED && silenceNanos - call.getExpiryNanos() < 0
                   ? silenceNanos
-                  : call.deadlineNanos;
+                  : call.getExpiryNanos();
           scanNoLaterThan(dueNanos);
           return nowNanos - dueNanos >= 0;
         });

@@ -608,7 +608,9 @@ public final class Router {
   /** Returns whether {@code call} may wait for its key to be loaded, and refuses it otherwise. */
   public boolean tryQueueForLoad(Call call) {
     boolean isAdmitted = admission.tryQueueForLoad(call);
-    if (!isAdmitted) {
+    if (isAdmitted) {
+      sweeper.watchDeadline(call);
+    } else {
       refuseCall(call, ErrorResponses.COLD_KEY_BACKLOG);
     }
     return isAdmitted;

@@ -103,6 +103,17 @@ class AdmissionScenarioTest {
   }
 
   @Test
+  void leavesNoOutcomeUnknownInOneBatchOfTooManyNewKeys() {
+    var cold = new Results(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    a.getProcess()
+        .execute(() -> KEYS.subList(LOADED_KEY_COUNT, 5000).forEach(key -> submitWrite(key, cold)));
+    finishLoad();
+
+    assertThat(cold.saved()).hasSizeGreaterThan(1500);
+    assertThat(cold.failed()).extracting(Response::getErrorCode).containsOnly(ErrorCodes.TIMEOUT);
+  }
+
+  @Test
   void keepsOneCallForResendsThatWaitForColdKey() {
     List<Response.Status> answers = new ArrayList<>();
     world
