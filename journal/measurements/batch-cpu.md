@@ -14,7 +14,7 @@ The target was 90,000 batched writes for each CPU-second of the replicas and the
 
 The ranges touch. One pair each, as described below, had 45,300 and 48,400 for batches, and 20,800 and 21,900 for single events. With only the changes of this page, the Java client had 69,700 and 76,000, and batches with 400 bytes of properties 27,300 and 27,600.
 
-Three pairs had three replicas each on `s3-standard`, at 375 single writes/s with 100 bytes of properties. Each core had one replica of each build.
+Three pairs had three replicas each on `s3-standard`, at 375 single writes/s with 100 bytes of properties. Each core had one replica of each build. Every run also had over 6,000 head GETs, which were not traced.
 
 | At 375 writes/s | c0f3bc44 | 79652e24 |
 | --- | --- | --- |
