@@ -130,6 +130,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [key-unloading](decisions/ownership/key-unloading.md) | A state is unloaded without a checkpoint | Current |
 | [mass-failure](decisions/ownership/mass-failure.md) | The loss of a third of the fleet, with commit streams | Current |
 | [saturated-survivors](decisions/ownership/saturated-survivors.md) | The work and the queues of a survivor after a mass failure | Current |
+| [takeover-cpu](decisions/ownership/takeover-cpu.md) | Waiting writes precede the other work of a failover; small runs are read whole | Current |
 | [rendezvous-hashing](decisions/ownership/rendezvous-hashing.md) | Rendezvous hashing for each key | Current |
 | [hot-keys](decisions/ownership/hot-keys.md) | Relays and pacing for the forwards of a hot key | Current; load-classes replaces the choice of relays |
 | [load-classes](decisions/ownership/load-classes.md) | Relays, streams and merges go to members with spare CPU; hot keys at 400 replicas | Current |

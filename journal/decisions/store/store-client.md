@@ -16,7 +16,8 @@ A takeover makes three store requests. On one core, Vert.x's HTTP client and the
 Deadlines, the hedged download, the connection that stays open after an expired put, and the choice of addresses are unchanged, and so are the assertions of `S3ResponseTest`.
 A connection is now reused only after all bytes that came with its response are decoded, so a surplus response closes it.
 
-In two runs each on a busy machine, the first 192 takeovers opened 278 and 235 TLS connections without the limit of 16, and 142 and 191 with it.
+In two runs each on a busy machine, the first 192 takeovers opened 278 and 235 TLS connections without the limit of 16, and 142 and 191 with it. On a quiet one the difference was smaller: 122 to 167 against 136 to 191 for the earlier client.
+[takeover-cpu](../ownership/takeover-cpu.md#cpu-time-of-one-takeover) has the CPU time.
 
 ## Rejected
 
