@@ -386,6 +386,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: ownership
 
 - [A holder on a starved machine kept its keys for over 10 s](fixed/ownership/starved-holder-hands-off-slowly.md)
+- [One saturated joiner kept the others empty](fixed/ownership/slow-joiner-paces-all-relief.md)
 - [A dominant key lost its pin in a deploy](fixed/ownership/pin-expires-in-deploy.md)
 - [A joiner that was short of CPU never shed keys or requests](fixed/ownership/starved-joiner-never-sheds.md)
 - [The only replica stayed unready after it had shed weight](fixed/ownership/last-replica-stays-unready.md)

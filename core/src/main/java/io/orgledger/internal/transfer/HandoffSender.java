@@ -23,6 +23,7 @@ import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -95,6 +96,9 @@ final class HandoffSender {
   /** The joiners that have asked for proposals, which can be before the view has their state. */
   private final Set<Long> requesterLogIds = new LinkedHashSet<>();
 
+  /** The moves that wait for grants, other than those of pinned keys. */
+  private final Map<Long, Integer> proposedCountsBySuccessor = new HashMap<>();
+
   private int waitingCount;
   private View previousView = View.EMPTY;
   private long drainDeadlineNanos;
@@ -107,6 +111,7 @@ final class HandoffSender {
   private static final class Move {
     final HeldKey held;
     final long successorLogId;
+    boolean isCounted;
 
     Move(HeldKey held, long successorLogId) {
       this.held = held;
@@ -140,6 +145,7 @@ final class HandoffSender {
     moves.clear();
     waitingMovesBySuccessor.clear();
     waitingCount = 0;
+    proposedCountsBySuccessor.clear();
     keys.getKeys().forEach(this::enqueueIfEligible);
     submitTask();
   }
@@ -222,6 +228,10 @@ final class HandoffSender {
 
   private void removeMove(Move move) {
     moves.remove(move.held.getKey());
+    if (move.isCounted) {
+      proposedCountsBySuccessor.computeIfPresent(
+          move.successorLogId, (logId, count) -> count > 1 ? count - 1 : null);
+    }
     Set<Move> waitingMoves = waitingMovesBySuccessor.get(move.successorLogId);
     if (waitingMoves != null && waitingMoves.remove(move)) {
       waitingCount--;
@@ -242,12 +252,19 @@ final class HandoffSender {
   private @Nullable Long findNextSuccessor() {
     for (Long logId : waitingMovesBySuccessor.keySet()) {
       if (placement.isDraining()
-          || requesterLogIds.contains(logId)
-          || !placement.isJoining(logId)) {
+          || ((requesterLogIds.contains(logId) || !placement.isJoining(logId))
+              && !hasFullWindow(logId))) {
         return logId;
       }
     }
     return null;
+  }
+
+  /** Otherwise the slowest successor would fill the whole window, and set the pace of all. */
+  private boolean hasFullWindow(long successorLogId) {
+    int windowKeyCount = MAX_SHED_KEY_COUNT / waitingMovesBySuccessor.size();
+    return proposedCountsBySuccessor.getOrDefault(successorLogId, 0) > windowKeyCount
+        && needsRelief();
   }
 
   /** A drain gives the next batch its share of the remaining time. */
@@ -312,6 +329,8 @@ final class HandoffSender {
         waitingMovesBySuccessor.put(successorLogId, waitingMoves);
       }
       waitingCount -= batch.size();
+      batch.forEach(move -> move.isCounted = true);
+      proposedCountsBySuccessor.merge(successorLogId, batch.size(), Integer::sum);
       sendProposal(batch, 0);
     }
     return batch.size();
