@@ -51,3 +51,8 @@ A withdrawal has no claim, since it must act within half a second and is undone 
 I had expected the gain from the joiners' withdrawals, but those alone gained nothing. Replicas with delays of 50 to 300 ms stayed ready for three reasons:
 members with a delay of 5 ms had used up the fifth; the median of eight calm peers was a few percent too high; or two ring neighbors had withdrawn, which counted as their backlogs.
 A replica with a mean delay of 50 ms now ranks as starved, and a neighbor that has advertised its withdrawal counts only in the share.
+
+## What the rule does not fix
+
+It limits what leaves, and adds no diagnosis. These stay open, and it was no attempt at them: [a throttled prefix and a link that loses large packets](../../bugs/open/large-packets-keep-keys.md), [faults with no better peer in reach](../../bugs/open/shared-faults-stay-ready.md),
+[short packet loss](../../bugs/open/packet-loss-seals.md), [a root that nobody can put](../../bugs/open/root-that-nobody-can-put.md) and [a late 413](../../bugs/open/late-413-seals-replicas.md).
