@@ -4,6 +4,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
+- [A restore revives a job beside its pending replacement (open)](open/revived-job-beside-pending-replacement.md)
 - [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Transaction;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -102,6 +103,59 @@ class RevivedRunTest extends PastReadFixture {
     long version = putJob(createJob(FEE));
     payFeeInvoice("manual", FEE);
     createFeeInvoice("setup-" + runTime, 0);
+
+    restoreVersion(version);
+
+    assertRunNeedsConfirmation();
+  }
+
+  @Test
+  void confirmsEachRunUpToLastRemovedClaim() {
+    Instant firstTime = day.plus(5, DAYS);
+    long version = putJob(createJob(FEE).setCron("0 0 * * *").setTimezone("UTC"));
+    payFeeInvoice("manual", 2 * FEE);
+    createFeeInvoice("setup-" + firstTime, 0);
+    createFeeInvoice("setup-" + runTime, 0);
+    restoreVersion(version);
+    assertRunNeedsConfirmation();
+
+    createFeeInvoice("setup-" + firstTime + "_", 0);
+    saveCommand(ORG, Jobs.RETRY, jobId);
+    waitUntil(() -> readJob().getRunCount() > 0);
+    waitUntil(() -> readJob().getFailureCount() > 0 || readJob().getRunCount() > 1);
+
+    assertThat(readJob().getRunCount()).isOne();
+  }
+
+  @Test
+  void confirmsRunOfUsageJobWhoseClaimWasRemoved() {
+    saveEvent("e1", FEE, day);
+    long version = putJob(createJob(0).setInvoice(createInvoiceRequest("", Instant.EPOCH)));
+    payFeeInvoice("manual", FEE);
+    createFeeInvoice("setup-" + runTime, 0);
+
+    restoreVersion(version);
+
+    assertRunNeedsConfirmation();
+  }
+
+  @Test
+  void confirmsRunWhoseEarlierReplacementNamesAnotherRun() {
+    putJob(createJob(FEE));
+    long version = createFeeInvoice("other-" + day, FEE);
+    saveCommand(ORG, Jobs.CANCEL, jobId);
+
+    restoreVersion(version);
+
+    assertRunNeedsConfirmation();
+  }
+
+  @Test
+  @ExpectedFailure(message = "confirmation_required")
+  void confirmsRunWhoseReplacementIsPendingJobOfTarget() {
+    putJob(createJob(FEE));
+    long version = putJob(createJob(FEE).setId("replacement"));
+    saveCommand(ORG, Jobs.CANCEL, jobId);
 
     restoreVersion(version);
 

@@ -11,6 +11,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.invoice.InvoicePeriods;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.ledger.proto.JobRestore;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobRestores {
   static final Codec<JobRestore> CODEC = Codecs.of(JobRestore::parseFrom);
 
-  /** Bounds the reads of {@link #findRecentCallerInvoice}. */
+  /** Bounds the reads of {@link #findRecentOtherInvoice}. */
   private static final int MAX_SCANNED_BYTES = 1 << 20;
 
   private final Transaction transaction;
@@ -125,11 +126,9 @@ public final class JobRestores {
     recordsByJob.forEach(
         (id, record) ->
             kept.stream()
-                .filter(
-                    invoice ->
-                        !parsePeriod(invoice).map(JobInvoiceId::jobId).equals(Optional.of(id)))
+                .filter(invoice -> !isOfJob(invoice, id))
                 .findFirst()
-                .or(() -> findRecentCallerInvoice(id))
+                .or(() -> findRecentOtherInvoice(id))
                 .ifPresent(invoice -> record.setOtherInvoiceNumber(invoice.getNumber())));
     for (Invoice invoice : matched) {
       parsePeriod(invoice)
@@ -155,21 +154,35 @@ public final class JobRestores {
     }
     Job job = JobStore.findJob(transaction, period.jobId());
     JobRestore.Builder record = recordsByJob.get(period.jobId());
-    if (job != null
-        && InvoiceDraft.sumFees(invoice)
-            != InvoiceDraft.sumFees(job.getDefinition().getInvoice())) {
-      openRecord(period.jobId());
+    if (job != null && !hasSameCharges(invoice, job.getDefinition().getInvoice())) {
+      // The run that it has claimed may be far ahead.
+      JobRestore.Builder opened = openRecord(period.jobId());
+      opened.setEndMillis(Math.max(opened.getEndMillis(), getRunMillis(invoice, period)));
     } else if (record != null && !invoice.getId().endsWith(InvoicePeriods.PERIOD_SUFFIX)) {
       // An id with the suffix may be a confirmation that the run was billed already.
       record.addRemovedPeriodMillis(period.time().toEpochMilli());
     }
   }
 
+  private static boolean hasSameCharges(Invoice invoice, InvoiceRequest request) {
+    return InvoiceDraft.sumFees(invoice) == InvoiceDraft.sumFees(request)
+        && invoice.hasUsageBeforeMillis() == request.hasUsageBeforeMillis();
+  }
+
+  private static long getRunMillis(Invoice invoice, JobInvoiceId period) {
+    return JobInvoiceId.parseId(invoice.getId()).orElse(period).time().toEpochMilli();
+  }
+
+  private static boolean isOfJob(Invoice invoice, String jobId) {
+    return parsePeriod(invoice).map(JobInvoiceId::jobId).equals(Optional.of(jobId));
+  }
+
   /**
-   * Returns a caller's invoice from between the job's last run, or its last edit if it has had
-   * none, and the target. The undone write may have removed the run that this invoice replaces.
+   * Returns an invoice of a caller or another job from between the job's last run, or its last edit
+   * if it has had none, and the target. The undone write may have removed the run that this invoice
+   * replaces.
    */
-  private Optional<Invoice> findRecentCallerInvoice(String jobId) {
+  private Optional<Invoice> findRecentOtherInvoice(String jobId) {
     Job job = JobStore.findJob(transaction, jobId);
     if (job == null) {
       return Optional.empty();
@@ -188,8 +201,7 @@ public final class JobRestores {
       }
       scannedBytes += entry.value().length;
       if (scannedBytes > MAX_SCANNED_BYTES
-          || (invoice.getStatus() != Invoice.Status.STATUS_VOID
-              && parsePeriod(invoice).isEmpty())) {
+          || (invoice.getStatus() != Invoice.Status.STATUS_VOID && !isOfJob(invoice, jobId))) {
         return Optional.of(invoice);
       }
       range = range.before(entry.name());
@@ -226,7 +238,7 @@ public final class JobRestores {
   }
 
   private void addInvoice(Invoice invoice, JobInvoiceId period, boolean hasRun) {
-    long runMillis = JobInvoiceId.parseId(invoice.getId()).orElse(period).time().toEpochMilli();
+    long runMillis = getRunMillis(invoice, period);
     JobRestore.Builder record = openRecord(period.jobId());
     record
         .setEndMillis(Math.max(record.getEndMillis(), runMillis))
