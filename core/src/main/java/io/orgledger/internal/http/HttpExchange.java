@@ -106,7 +106,7 @@ final class HttpExchange {
     if (!isHedge && isGet) {
       hedgeSender = () -> sendHedge(signed, requestKey, baseTimeoutMillis);
     }
-    gate.admitRequest(isWrite, urgency == Urgency.COMMIT, promise.future())
+    gate.admitRequest(requestKey, isWrite, urgency == Urgency.COMMIT, promise.future())
         .compose(unused -> addresses.startAttempt(requestKey))
         .compose(this::acquirePermit)
         .onComplete(

@@ -8,15 +8,20 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the requests to a shard that has stopped answering, except for single trials. Each
- * attempt would take a new connection, and a write keeps its own after its timeout. A request that
- * is held back fails at its usual deadline, and the first response in time releases all of them.
+ * Holds back the repeated requests to a shard that has stopped answering, except for single trials.
+ * Each attempt would take a new connection, and a write keeps its own after its timeout. A request
+ * that is held back fails at its usual deadline, and the first response in time releases all of
+ * them.
+ *
+ * <p>The first attempt of a request passes, since only the objects of the others may hang.
  *
  * <p>Reads and writes are judged separately, since a store whose disk stalls still serves its
  * cache. Store thread only.
@@ -24,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class StallGate {
   /** A lane closes after this many timeouts of requests that were sent since its last response. */
   static final int MAX_TIMEOUT_COUNT = 4;
+
+  /** After this many different requests without a response, first attempts are held back too. */
+  static final int MAX_UNANSWERED_KEY_COUNT = 1024;
 
   private static final long READ_TRIAL_INTERVAL_MILLIS = 500;
 
@@ -41,9 +49,12 @@ final class StallGate {
   /**
    * Returns a future that completes when the request may be sent, and never if {@code outcome}
    * completes first. Commits are not held back: their pipelines bound them.
+   *
+   * @param requestKey is equal for the attempts of one request
    */
-  Future<Void> admitRequest(boolean isWrite, boolean isCommit, Future<?> outcome) {
-    return (isWrite ? writes : reads).admitRequest(isCommit, outcome);
+  Future<Void> admitRequest(
+      Object requestKey, boolean isWrite, boolean isCommit, Future<?> outcome) {
+    return (isWrite ? writes : reads).admitRequest(requestKey, isCommit, outcome);
   }
 
   /** Notes the response to a write that had timed out. Another may take its connection's place. */
@@ -57,6 +68,9 @@ final class StallGate {
     /** The newest is the last. */
     private final Deque<Promise<Void>> heldRequests = new ArrayDeque<>();
 
+    /** The requests that were sent since the last response. */
+    private Set<Object> unansweredKeys = new HashSet<>();
+
     private long responseCount;
     private int timeoutCount;
 
@@ -67,8 +81,10 @@ final class StallGate {
       this.trialIntervalMillis = trialIntervalMillis;
     }
 
-    Future<Void> admitRequest(boolean isCommit, Future<?> outcome) {
-      if (isCommit || !isClosed()) {
+    Future<Void> admitRequest(Object requestKey, boolean isCommit, Future<?> outcome) {
+      boolean isFirstAttempt =
+          unansweredKeys.size() < MAX_UNANSWERED_KEY_COUNT && unansweredKeys.add(requestKey);
+      if (isCommit || isFirstAttempt || !isClosed()) {
         observeOutcome(outcome);
         return Future.succeededFuture();
       }
@@ -102,6 +118,8 @@ final class StallGate {
       boolean wasClosed = isClosed();
       responseCount++;
       timeoutCount = 0;
+      // Clearing takes as long as the table is, which a stall enlarges.
+      unansweredKeys = new HashSet<>();
       if (wasClosed) {
         while (!heldRequests.isEmpty()) {
           heldRequests.removeFirst().complete();

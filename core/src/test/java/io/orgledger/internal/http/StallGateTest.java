@@ -8,6 +8,7 @@ import io.vertx.core.Promise;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,12 @@ class StallGateTest {
     boolean isSent;
 
     Request(boolean isWrite, boolean isCommit) {
-      gate.admitRequest(isWrite, isCommit, outcome.future()).onSuccess(unused -> isSent = true);
+      this("repeated", isWrite, isCommit);
+    }
+
+    Request(Object key, boolean isWrite, boolean isCommit) {
+      gate.admitRequest(key, isWrite, isCommit, outcome.future())
+          .onSuccess(unused -> isSent = true);
     }
 
     void expire() {
@@ -93,6 +99,20 @@ class StallGateTest {
         .forEach(refused -> refused.outcome.fail(new IOException("refused")));
 
     assertThat(countSent(startRequests(/* isWrite= */ true, 10))).isEqualTo(10);
+  }
+
+  @Test
+  void sendsFirstAttemptsUpToLimitWhileRetriesAreHeldBack() {
+    stallLane(/* isWrite= */ true);
+    List<Request> retries = startRequests(/* isWrite= */ true, 10);
+
+    List<Request> firstAttempts =
+        IntStream.range(0, 2 * StallGate.MAX_UNANSWERED_KEY_COUNT)
+            .mapToObj(key -> new Request(key, /* isWrite= */ true, /* isCommit= */ false))
+            .toList();
+
+    assertThat(countSent(retries)).isEqualTo(1);
+    assertThat(countSent(firstAttempts)).isEqualTo(StallGate.MAX_UNANSWERED_KEY_COUNT - 1);
   }
 
   private void stallLane(boolean isWrite) {

@@ -404,7 +404,7 @@ class S3ResponseTest {
 
     var results = new LinkedBlockingQueue<PutResult>();
     for (int index = 0; index < 20; index++) {
-      store.put("b" + index, ByteString.EMPTY, PutCondition.NONE, results::add);
+      store.put("a" + index, ByteString.EMPTY, PutCondition.NONE, results::add);
     }
     resumption.complete(null);
 
