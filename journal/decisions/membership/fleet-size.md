@@ -60,6 +60,22 @@ Now a start lists the keys at once, and every member update carries the keys of 
 What remains are the reads by a joiner's eight overlay peers, through which its key enters the gossip.
 Sending all known keys to each new overlay peer would replace the listing, but cost 60 KB for each change of the overlay at 1,000 replicas; that was not built.
 
+Real replicas in one JVM on two cores, started 0.2 s apart. The cores are saturated at 70, so the probes and retries of slow replicas dominate the connections:
+
+| Replicas | Runs | GETs of peer keys for each start, before | After | Most connections to the first shard, before | After |
+| --- | --- | --- | --- | --- | --- |
+| 25 | 1 | 17 | 5 | 361 | 331 |
+| 50 | 1 | 26 | 7 | 496 | 400 |
+| 70 | 3 | 45; 54; 61 | 13; 14; 23 | 2,166; 2,527; 2,728 | 1,830; 2,002; 1,625 |
+
+Each start makes about one listing of the keys in both versions.
+
+## The time of a restart
+
+At 400 replicas a restart took 10.5 s (medians of 32): 5.4 s until it had opened the store, 7.9 s until it had joined, and 8.5 s until its warm-up had ended. The last 2 s are probably its handshakes.
+Alone on one core, a start with its warm-up takes 5.1 to 6.3 s of CPU time, and 40 shards make it ready 0.3 to 0.9 s later than one does (three runs each).
+So most of the time does not grow with the fleet: the warm-up shares a core that was slow and partly stolen. Ending it earlier would slow the first failover, and was not tried.
+
 ## Releases
 
 Every replica read the member object of each silent member, 50 a second. One replica suffices to fence a member or to stop a rise, so each reads its eight successors.
