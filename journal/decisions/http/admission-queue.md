@@ -19,7 +19,7 @@ Two leads were wrong. `peersOverloaded` ended with the backlog in every run. The
 
 ## Changes
 
-The runs of overlapping restarts and the later runs of the loss of a third had the fixed young generation of the next table.
+The runs of overlapping restarts in this table had the fixed young generation of the next one, as did the passing runs of those and of the loss of a third in the results.
 
 | Change | Its own gain |
 | --- | --- |
@@ -38,6 +38,29 @@ The runs of overlapping restarts and the later runs of the loss of a third had t
 | A fixed threshold alone; no refinement threads | No gain in the peak rate; the work moves to the other threads |
 | Delay each refusal by a second, to slow the retries | Not built. With the benchmark's backoff it removes 30% of the attempts, and needs 10,000 further connections |
 | Serve new writes before retries | Not built. A retry arrives at another replica and looks new. An event's timestamp would tell, but needs the parsing, and a backfill would starve |
+
+## Results
+
+`REPLICA_CPUS=0:1:2 SUPPORT_CPUS=4-7 KEYS=12000 RATE=6000 benchmarks/overload.sh CASE`, with `BURST_FACTOR=6` for `burst` and `RATE=7800` for `short-drains`. The builds ran in turn.
+"Before" is c0f3bc44, so the difference includes other changes of that time. An asterisk marks a run in which the host withheld over a second of these three cores; the machine's load average then reached 100.
+In a closed loop, the new build saved 19,700, 17,100 and 11,400* writes/s, each just before the `burst` of the same position. "None" means no recovery within the run.
+
+| Case | Figure | Before | After |
+| --- | --- | --- | --- |
+| `burst` | Writes/s during it | 14,100; 13,100; 8,600* | 16,300; 17,100; 9,200* |
+| | Recovery, s | 21; none; none* | 19; 17; none* |
+| | Failed writes | 0; 1,837; 70,462* | 0; 0; 78,540* |
+| `cold-burst` | Writes/s during it | 10,300*; 4,800*; 6,900* | 11,300; 13,300; 12,200 |
+| | Recovery, s | 18*; none*; 24* | 11; 9; 11 |
+| | Failed writes | 0*; 39,711*; 147* | 0; 0; 0 |
+| `starve` | Writes/s during it; recovery, s | | 6,000, 2; 5,700*, none; 4,900*, none. No write failed |
+| `short-drains` | Failed writes; p99, s | | 0, 3.4; 5,548*, 35; , ? |
+
+The two columns of `cold-burst` do not compare well: on a quiet machine, c0f3bc44 once recovered in 10 s. In the second run of `short-drains`, the fleet fell to 1,000 writes/s, which was not traced.
+Before the undisturbed bursts, the median write took 97 and 88 ms, against 97 and 98.
+
+The loss of a third had no refusal in one run, and 50,180 and 6,560 late ones in two runs on the overloaded machine. Overlapping restarts failed no event in one run, and 7,925 in another.
+A restart of all passed in both of its runs.
 
 ## What remains
 

@@ -10,5 +10,7 @@
 
 **Cost.** In a lasting overload, an admitted request waits about a second longer. More calls wait for cold keys, up to a quarter of the work limit as before.
 
+**Remaining.** Survivors with little spare CPU [still refuse attempts](../../open/key-moves-saturate-cores.md) after 10 s.
+
 **Tests.** `AdmissionQueueTest`, `OverloadedServerTest.savesEventsThatArriveInShortOverload`, `RetriedOverloadScenarioTest.refusesNoForwardWhileBacklogIsBelowTwoSeconds`,
 and `admitsFurtherWritesOfColdKeysThatAlreadyWait` and `keepsOneCallForResendsThatWaitForColdKey` of `AdmissionScenarioTest`.
