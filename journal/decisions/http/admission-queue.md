@@ -54,7 +54,7 @@ In a closed loop, the new build saved 19,700, 17,100 and 11,400* writes/s, each 
 | | Recovery, s | 18*; none*; 24* | 11; 9; 11 |
 | | Failed writes | 0*; 39,711*; 147* | 0; 0; 0 |
 | `starve` | Writes/s during it; recovery, s | | 6,000, 2; 5,700*, none; 4,900*, none. No write failed |
-| `short-drains` | Failed writes; p99, s | | 0, 3.4; 5,548*, 35; , ? |
+| `short-drains` | Failed writes; p99, s | | 0, 3.4; 5,548*, 35; 0, 2.4 |
 
 The two columns of `cold-burst` do not compare well: on a quiet machine, c0f3bc44 once recovered in 10 s. In the second run of `short-drains`, the fleet fell to 1,000 writes/s, which was not traced.
 Before the undisturbed bursts, the median write took 97 and 88 ms, against 97 and 98.
