@@ -136,7 +136,7 @@ is_recorder() {
 start_load() {
   local command=(bench --no-preload --latency s3-standard "${history_flags[@]}"
     --duration "${duration_seconds}s" --warm-up "${warm_up_seconds}s"
-    --result-file "$run_directory/part.json")
+    --shared-keys "${SHARED_KEYS:-0}" --result-file "$run_directory/part.json")
   ! is_recorder || command=(chaos --duration "${RECORDER_SECONDS:-$duration_seconds}s"
     --data-dir "$WORK_DIRECTORY/history-$seed")
   mkfifo "$run_directory/start"

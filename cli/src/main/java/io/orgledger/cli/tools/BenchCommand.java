@@ -27,6 +27,7 @@ import io.orgledger.testkit.cluster.LocalCluster.Routing;
 import io.orgledger.testkit.cluster.ProxyNetwork;
 import io.orgledger.testkit.cluster.ServerProcess;
 import io.orgledger.testkit.load.AttemptListener;
+import io.orgledger.testkit.load.KeyDistribution;
 import io.orgledger.testkit.load.KeySpace;
 import io.orgledger.testkit.load.LoadGenerator;
 import io.orgledger.testkit.load.LoadSettings;
@@ -66,6 +67,7 @@ import picocli.CommandLine.Spec;
       "  orgledger bench --replicas 3 --keys 3000 --rate 1000 --scenario rolling-restart"
     })
 public final class BenchCommand implements Callable<Integer> {
+  private static final int MAX_SHARED_KEY_COUNT = 16;
   private static final String PRELOAD_MARKER = "preloaded.txt";
 
   @Mixin public WorkloadOptions workload;
@@ -110,6 +112,13 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--debits",
       description = "Send transactions that subtract from an entry with a minimum, not events.")
   boolean sendsDebits;
+
+  @Option(
+      names = "--shared-keys",
+      defaultValue = "0",
+      paramLabel = "N",
+      description = "The N hottest Zipf keys get their load from all partitions.")
+  int sharedKeyCount;
 
   @Option(
       names = "--idle-keys",
@@ -218,6 +227,11 @@ public final class BenchCommand implements Callable<Integer> {
         !preloadsOnly || (cluster.requestedDirectory != null && !isStoreGiven && !skipsPreload),
         "--preload-only needs --data-dir, and excludes --store and --no-preload");
     Flags.checkReplicaUrls(spec, replicaUrls);
+    Flags.checkRange(spec, "--shared-keys", 0, MAX_SHARED_KEY_COUNT);
+    Flags.checkUsage(
+        spec,
+        sharedKeyCount == 0 || (history.meterCount == 0 && !sendsDebits),
+        "--shared-keys excludes --meters and --debits");
     Scenario scenario = workload.scenario;
     int minimumCount = scenario.getMinimumReplicaCount();
     Flags.checkUsage(
@@ -303,12 +317,19 @@ public final class BenchCommand implements Callable<Integer> {
   /** Without {@code --meters} the run has a new meter, whose totals start at zero. */
   private long[] readInitialTotals(Deployment deployment) throws InterruptedException {
     return history.meterCount == 0
-        ? new long[keys.getKeySpace().getPartitionSize()]
+        ? new long[getLoadedKeys().getPartitionSize()]
         : TotalsVerifier.readTotals(
             deployment.getStore().location(),
             keys.getKeySpace(),
             KeyHistory.METER_PREFIX,
             this::printProgress);
+  }
+
+  private KeySpace getLoadedKeys() {
+    KeySpace keySpace = keys.getKeySpace();
+    return keySpace.withSharedKeys(
+        KeyDistribution.getHottestKeys(
+            keySpace.keyCount(), workload.traffic.getSeed(), sharedKeyCount));
   }
 
   private void attachReplicas(Deployment deployment, Routing routing)
@@ -334,7 +355,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (generator.cpuList != null) {
       CpuAffinity.pinCurrentProcess(generator.cpuList);
     }
-    KeySpace keySpace = keys.getKeySpace();
+    KeySpace keySpace = getLoadedKeys();
     LoadSettings settings =
         generator.createSettings(
             keySpace,

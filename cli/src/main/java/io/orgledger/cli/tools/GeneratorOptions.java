@@ -83,7 +83,10 @@ final class GeneratorOptions {
   }
 
   LoadSettings createSettings(KeySpace keys, IntFunction<@Nullable Series> keyGroups) {
-    String meter = LoadSettings.createMeterName();
+    // Partitions may start in the same millisecond, and each verifies its own meter of a shared
+    // key.
+    String suffix = keys.sharedKeyIndexes().isEmpty() ? "" : "-" + keys.partitionIndex() + "p";
+    String meter = LoadSettings.createMeterName() + suffix;
     return new LoadSettings(keys, meter, threadCount, batchSize, retryTimeout, keyGroups);
   }
 

@@ -93,7 +93,8 @@ public record RunResult(
   }
 
   private void checkPartitions() throws IOException {
-    List<KeySpace> actual = expectedTotals.stream().map(ExpectedTotals::keys).toList();
+    List<KeySpace> actual =
+        expectedTotals.stream().map(totals -> totals.keys().withSharedKeys(List.of())).toList();
     int keyCount = actual.get(0).keyCount();
     int partitionCount = actual.get(0).partitionCount();
     for (int index = 0; index < partitionCount; index++) {

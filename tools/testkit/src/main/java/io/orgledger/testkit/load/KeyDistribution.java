@@ -1,9 +1,11 @@
 package io.orgledger.testkit.load;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** How writes and reads are spread over the keys. */
 public enum KeyDistribution {
@@ -26,10 +28,22 @@ public enum KeyDistribution {
   }
 
   public Sampler createSampler(int keyCount, long seed) {
-    long firstKeyIndex = new SplittableRandom(seed).nextInt(keyCount);
+    long firstKeyIndex = getFirstKeyIndex(keyCount, seed);
     Sampler rankSampler = createRankSampler(keyCount);
     return (random, epochNanos) ->
         (int) ((firstKeyIndex + rankSampler.drawKeyIndex(random, epochNanos)) % keyCount);
+  }
+
+  /** Returns the {@code count} most frequent keys of {@link #ZIPF}. */
+  public static List<Integer> getHottestKeys(int keyCount, long seed, int count) {
+    long firstKeyIndex = getFirstKeyIndex(keyCount, seed);
+    return IntStream.range(0, Math.min(count, keyCount))
+        .mapToObj(rank -> (int) ((firstKeyIndex + rank) % keyCount))
+        .toList();
+  }
+
+  private static int getFirstKeyIndex(int keyCount, long seed) {
+    return new SplittableRandom(seed).nextInt(keyCount);
   }
 
   private Sampler createRankSampler(int keyCount) {

@@ -79,7 +79,8 @@ final class WorkloadSource implements OperationSource {
   }
 
   private void submitArrival(LoadWorker worker, int keyIndex, long arrivalNanos) {
-    if (!settings.keys().contains(keyIndex)) {
+    double fraction = settings.keys().getLoadFraction(keyIndex);
+    if (fraction == 0 || (fraction < 1 && random.nextDouble() >= fraction)) {
       return;
     }
     Event event;

@@ -7,6 +7,7 @@ import io.orgledger.testkit.bench.MockLedger.Defect;
 import io.orgledger.testkit.bench.TotalsVerifier.Verification;
 import io.orgledger.testkit.load.Answer.Status;
 import io.orgledger.testkit.load.Counter;
+import io.orgledger.testkit.load.ExpectedTotals;
 import io.orgledger.testkit.load.HttpSettings;
 import io.orgledger.testkit.load.KeyDistribution;
 import io.orgledger.testkit.load.KeySpace;
@@ -17,9 +18,11 @@ import io.orgledger.testkit.load.Measurements;
 import io.orgledger.testkit.load.Workload;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,6 +97,37 @@ final class VerificationTest {
       assertThat(verification).isEqualTo(new Verification(KEY_COUNT, 0, 0, List.of()));
       assertThat(statuses).contains(Status.DISCONNECTED, Status.NOT_SENT);
       assertThat(measurements.getCount(Counter.FAILED_WRITES)).isZero();
+    }
+  }
+
+  @Test
+  void dividesLoadOfSharedKeyAmongPartitions() throws Exception {
+    List<Integer> hottestKeys = KeyDistribution.getHottestKeys(KEY_COUNT, WORKLOAD.seed(), 1);
+    List<ExpectedTotals> totals = new ArrayList<>();
+    try (var ledger = new MockLedger(Defect.NONE)) {
+      List<URI> urls = List.of(ledger.startReplica());
+      for (int index = 0; index < 2; index++) {
+        var keys = new KeySpace(KEY_COUNT, index, 2).withSharedKeys(hottestKeys);
+        var settings = new LoadSettings(keys, "calls" + index, 2, 1, RETRY_TIMEOUT, key -> null);
+        var savedCount = new AtomicInteger();
+        try (var generator =
+            new LoadGenerator(
+                settings,
+                new HttpSettings(() -> urls, 90, null),
+                (operation, answer, answerNanos) ->
+                    savedCount.addAndGet(
+                        hottestKeys.contains(operation.keyIndex) && answer.status() == Status.SAVED
+                            ? 1
+                            : 0))) {
+          generator.runWorkload(WORKLOAD, MeasuredPeriod.startSoon(3, 0)).join();
+          totals.add(generator.getExpectedTotals());
+        }
+        // The key has 17% of the 1,350 new events, or about 115 for each partition.
+        assertThat(savedCount).hasValueBetween(1, 180);
+      }
+
+      assertThat(TotalsVerifier.verifyTotals(ledger::readTotal, totals, line -> {}))
+          .isEqualTo(new Verification(KEY_COUNT + 1, 0, 0, List.of()));
     }
   }
 
