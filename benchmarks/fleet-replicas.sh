@@ -32,7 +32,8 @@ install_distribution() {
     rm -rf "$target"
     cp -R "$source" "$target"
     rm -f "$target/lib/orgledger.jsa"
-    "$launcher" create-class-archive
+    # It fails after two minutes if an outgoing connection takes one of its ports.
+    timeout 30 "$launcher" create-class-archive || "$launcher" create-class-archive
   fi
 }
 

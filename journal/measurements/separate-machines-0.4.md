@@ -26,7 +26,7 @@ Traffic passes through one single-threaded user-space tunnel on each machine, wh
 The 16 replica machines and 8 small machines with the most stolen time were left out, and six were replaced. The restarted replicas had machines of their own.
 
 **Two generators were saturated, and the latencies exclude them.** Each key belongs to one generator, so those of the two hottest keys had to send 12,900 and 8,300 writes a second, against 3,700 to 6,700 for the others.
-The first was 90% busy, lagged by 0.3 s, and failed 689,427 writes with 21.8 million connection failures, from before the first fault. It got 76 answers of `unavailable` or `unknown`, like the others. The hottest key's holder saved about 7,000 of its 9,300 writes a second. So the run says nothing about the latency of those two keys.
+The first was 90% busy, lagged by 0.3 s, and failed 689,427 writes with 21.8 million connection failures, from before the first fault. It got 76 answers of `unavailable` or `unknown`, like the others. The hottest key's holder saved about 7,000 of its 9,300 writes a second. So the run says nothing about the latency of those two keys. `SHARED_KEYS` now divides such keys among the generators.
 
 ## Results
 
@@ -61,7 +61,8 @@ Times in ms.
 1. The scripts work, and three replicas fit on one tunnel.
 2. **The totals are exact, and every key accepted writes within 10 s of each injected fault.** A fault that nobody injected broke that bound: four machines lost most of their cores for 20 s, and writes to their keys took up to 11 s.
 3. The tail is on machines that are short of CPU, whether a key moves or not.
-4. Not tried on these machines, because 400 had already failed to start together.
+4. **No.** Two later attempts at 25ca33cd, with ten replicas on each of 100 four-core machines and eight emulators, spread their starts over 10 and 55 s. Both overloaded the first shard, the second at about 680 replicas, and replicas exited because they had not joined within a minute.
+   Just before, that shard had 3,300 top-level GETs, 900 GETs of peer keys and 36 MB of responses a second. Once it was slow, it got 48,000 probes in 20 s, and 17,500 connections. The replicas were short of CPU, and the shard's tunnel was saturated.
 
 ## What failed
 
@@ -70,8 +71,9 @@ Times in ms.
 | The preload of 830 GB on 48 emulators stopped at 30% | One emulator stopped answering, and then had 20,000 connections, its limit | `fleet.sh preload` repeats a failed partition, and continues a failed preload |
 | With those keys, the first write to every key ran at a third of the planned rate, and then stopped | The emulators had 17 GB each and 12 GB of memory. One waited for its disk with all threads, and then had 20,000 connections | Smaller keys, in memory |
 | 400 starts within 10 s: many replicas were not ready after 60 s | The first shard had 20,000 connections within 15 s, and 102,000 listen overflows. The same start had passed once, in 20 s | The starts were spread over 40 s |
+| One to three machines in a hundred were two minutes late | `create-class-archive` could not listen on a port. These machines' ephemeral ports begin below 32,768 | `fleet.sh` repeats it after 30 s |
 | The second preload waited for one machine | It lost half of its time to its host | Its last 8,000 keys were left out |
 
-The attempts took 330 core-hours, and the measured run 205. Even in memory, two emulators stalled for 10 to 30 s during the first write to every key, which then took 140 s.
+The attempts took 330 core-hours, the measured run 205, and those with 1,000 replicas 55. Even in memory, two emulators stalled for 10 to 30 s during the first write to every key, which then took 140 s.
 
 **Wrong guess:** that a probe of 15 s finds the machines with stolen time. It showed at most 1% for the 48 emulators, and under load a quarter of them lost 15 to 45%. Probably a wake-up waits for the host far more than a busy loop does.
