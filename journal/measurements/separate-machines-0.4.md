@@ -71,7 +71,7 @@ Times in ms.
 | The preload of 830 GB on 48 emulators stopped at 30% | One emulator stopped answering, and then had 20,000 connections, its limit | `fleet.sh preload` repeats a failed partition, and continues a failed preload |
 | With those keys, the first write to every key ran at a third of the planned rate, and then stopped | The emulators had 17 GB each and 12 GB of memory. One waited for its disk with all threads, and then had 20,000 connections | Smaller keys, in memory |
 | 400 starts within 10 s: many replicas were not ready after 60 s | The first shard had 20,000 connections within 15 s, and 102,000 listen overflows. The same start had passed once, in 20 s | The starts were spread over 40 s |
-| One to three machines in a hundred were two minutes late | `create-class-archive` could not listen on a port. These machines' ephemeral ports begin below 32,768 | `fleet.sh` repeats it after 30 s |
+| Three machines in a hundred were two minutes late | `create-class-archive` could not listen on a port. These machines' ephemeral ports begin below 32,768 | `fleet.sh` repeats it after 30 s |
 | The second preload waited for one machine | It lost half of its time to its host | Its last 8,000 keys were left out |
 
 The attempts took 330 core-hours, the measured run 205, and those with 1,000 replicas 55. Even in memory, two emulators stalled for 10 to 30 s during the first write to every key, which then took 140 s.
