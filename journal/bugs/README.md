@@ -20,6 +20,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Interval objects accumulate if the store lists slowly (open)](open/interval-objects-accumulate.md)
 - [Seeds that have failed](open/seeds-that-fail.md)
 - [Latency at 400 replicas with HTTP and Zipf keys](open/latency-at-400-replicas.md)
+- [1,000 replicas do not start together (open)](open/thousand-replicas-do-not-start.md)
 - [Leads that led to no change](open/leads-without-a-fix.md)
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)

@@ -14,7 +14,7 @@ No release has run at the reference scale. 32 cores cannot give 400 replicas a c
 ## Method
 
 One run of `benchmarks/fleet.sh run 43 benchmarks/fleet-faults.txt` at c0f3bc44, **before this release's changes for speed and limits**. Default settings, 512 MB heaps, `s3-standard`, and 150,000 single HTTP events a second to 2 million Zipf keys for 295 s.
-The keys had 5% of the reference size and a quarter of a day's request ids, and the emulators kept them in memory; [the attempt with full sizes failed](#what-failed). About 8,000 keys were not preloaded, and began empty.
+The keys had 5% of the reference size and a quarter of a day's request ids, and the emulators kept them in memory; [the attempt with full sizes failed](#what-failed). About 8,000 keys were not preloaded, and began empty. The pause lasted 12 s, and one replica was cut off for 12 s; the file now has longer faults.
 
 | Role | Machines | Cores each | Stolen time: median; most |
 | --- | --- | --- | --- |

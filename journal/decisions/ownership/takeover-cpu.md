@@ -90,3 +90,12 @@ A replica on one core with TLS takes 2,000 keys from a killed peer, and 4,000 af
 
 - That a takeover costs 1.7 ms. That was measured on cores of which most was withheld; the same code needs 0.55 to 1.2 ms on other machines.
 - That keeping the optimized code would show in the p99. The time of the seals varies more.
+
+## The run cache alone
+
+Four alternating runs of `kill-third` at e0852b3b on one host, with and without the call of `cacheRuns`. The ranges overlap, so the cache's gain in latency is not proven, but it costs none.
+
+| Build | First-second p99, ms | GETs for each moved key |
+| --- | --- | --- |
+| Without the cache | 1,319; 1,229; 844; 1,229 | 1.5 to 1.8 |
+| With it | 975; 778; 987; 1,155 | 1.2 |

@@ -14,7 +14,7 @@ No test file and no test case was deleted without a replacement, also not with t
 | `JobUndoTest.runsEditedJobThatWasCreatedLongAfterAnImport` | 0b4342e1 | It was an expected failure. It passes with another workload: the job is now created outside the pause | The original sequence, a job that is created, due and edited in one pause a year after the import, still gets a needless `confirmation_required`. It bills nothing twice. The [bug](../../bugs/fixed/ledger/paused-edit-fails-job-after-old-import.md) and `backup/README.md` state this, but it is no known issue | The original sequence as an expected failure |
 | `HedgingScenarioTest.hedgesReleaseAtOnceOnlyIfWriteWaits`, `StageTimingScenarioTest.showsWaitForHandoff` | 21905c12 | Both are fixed at feature level 3 | At level 4, a release that is not hedged while a write waits for it, or a wrong `KEY_WAIT`. A key with an unsaved write still waits there. Both defects affect only latency or its report | A case at level 4 with an unsaved write, as in `HeadWriteScenarioTest` |
 | `WeightControllerTest.keepsWeightUnlessPeersCanTakeTheKeys` | e593e95c | Two overloaded peers of eight are replaced by 25 claims among 100 members | Simultaneous reductions beside overloaded peers that advertise no claim, such as those of 0.3.0. That guard was removed deliberately, and the test has no case for such peers | A case with peers of 0.3.0 |
-| `benchmarks/fleet-faults.txt` | 2604ac40 | The pause lasts 12 s instead of 30, and one machine is cut off instead of three replicas. It has more restarts, and a slow shard | Defects that need the longer pause. The file has no assertion, but its runs are not comparable with those of earlier releases | The 30 s pause |
+| `benchmarks/fleet-faults.txt` | 2604ac40 | The pause lasts 12 s instead of 30, and one machine is cut off instead of three replicas. It has more restarts, and a slow shard | Defects that need the longer pause. The file has no assertion, but its runs are not comparable with those of earlier releases | The 30 s pause and the three machines, both restored since |
 
 ## Justified by a deliberate change of behavior
 
