@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,9 @@ public final class HealthCheck {
 
   /** Replaces that if requests are only slow. A host withholds a core for up to 20 s. */
   private static final int SLOWNESS_TICKS_PER_PEER = 25;
+
+  /** The serial requests of a takeover then exceed a timeout of 5 s. */
+  private static final int MAX_PROBE_TICKS = 12;
 
   /** Consecutive losses to one reference. */
   private static final class LossSeries {
@@ -148,6 +152,11 @@ public final class HealthCheck {
   private @Nullable String fault;
   private boolean isDisabled;
   private boolean hasWorkingControlShard;
+
+  /** A lost trial whose probe is timed beyond that trial, and whether the previous one was late. */
+  private @Nullable ProbeComparison timedComparison;
+
+  private boolean wasProbeOverdue;
   private String lastSymptom = "";
   private int undecidedComparisonCount;
 
@@ -412,7 +421,9 @@ public final class HealthCheck {
     long silentTicks = isPaused ? clock.sealWaitTicks : clock.getTicksSince(lost.startTick);
     losses.addLoss(lossScore, clock.getTick());
     boolean isSilent = healthSignals.isSilent(shardIndex, silentTicks);
+    timeProbe(lost);
     if (isSilent
+        || (fault != null && (wasProbeOverdue || hasFailingRequests()))
         || (!lost.probe.hasSucceeded() && lost.probe.getLastFailure() != null)
         || !lost.target.isWholeShard()
         || healthSignals.describeCommitFailure() != null) {
@@ -435,6 +446,22 @@ public final class HealthCheck {
     startComparison(lost.target, /* asksPeers= */ true);
   }
 
+  private void timeProbe(ProbeComparison lost) {
+    if (timedComparison == null
+        || timedComparison.probe.hasSucceeded()
+        || clock.getTicksSince(timedComparison.startTick) >= MAX_PROBE_TICKS) {
+      wasProbeOverdue = timedComparison != null && !timedComparison.probe.hasSucceeded();
+      timedComparison = lost;
+    }
+  }
+
+  /** The trials of single objects follow a successful one, which a replica with a fault lacks. */
+  private boolean hasFailingRequests() {
+    return IntStream.range(0, store.getShardCount())
+        .anyMatch(
+            index -> store.findFailingObject(index) != null || store.hasFailingRetries(index));
+  }
+
   private boolean isShared(int shardIndex) {
     return clock.getTicksSince(peerTrialTicksByShard.getOrDefault(shardIndex, NEVER))
         <= SHARED_SYMPTOM_TICKS;
@@ -444,6 +471,7 @@ public final class HealthCheck {
     comparison = null;
     reference = null;
     hasWorkingControlShard = false;
+    timedComparison = null;
     losses.score = 0;
     failures.score = 0;
   }

@@ -416,6 +416,35 @@ class HealthTest {
     assertWithdrawnUntilRepair("are slow", store::heal);
   }
 
+  /** The only peer is too busy to take the keys of a replica that still serves. */
+  @SeededTest
+  void withdrawsSlowReplicaBesideBusyPeerOnceItCannotServe(long seed) {
+    startCluster(seed, 2, 1);
+    boolean isDeniedHeads = seed % 2 == 0;
+    var costs = Machine.sampleReference(loaded.world.getRandom()).costs();
+    peers.get(0).getProcess().setMachine(new Machine(costs, /* slowdown= */ 5));
+    store.addRule(selectShard(faulty, 0), StoreFault.NONE, Duration.ofMillis(700));
+    loaded.runLoad(peers, Duration.ofSeconds(15));
+    assertThat(faulty.isReady()).as("readiness while it still serves").isTrue();
+
+    if (isDeniedHeads) {
+      store.addRule(
+          selectShard(faulty, 0).and(request -> request.isGet(ObjectNames.HEAD_PREFIX)),
+          StoreFault.FORBID,
+          Duration.ZERO);
+      submitWritesToNewKeys(peers.get(0));
+    }
+    // A sudden rise would silence the shard, which is a failure by itself.
+    for (int delayMillis = 800; !isDeniedHeads && delayMillis <= 2000; delayMillis += 100) {
+      store.heal();
+      store.addRule(selectShard(faulty, 0), StoreFault.NONE, Duration.ofMillis(delayMillis));
+      loaded.runLoad(peers, Duration.ofMillis(500));
+    }
+    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+
+    assertThat(faulty.getEngine().findUnreadyReason()).contains("is healthy");
+  }
+
   @SeededTest
   void withdrawsReplicaThatIsPausedRepeatedly(long seed) {
     startCluster(seed, 2 + (int) (seed % 4), 1);
