@@ -44,9 +44,9 @@ Small keys have `KEYS=40000 RATE=15000 KEY_SIZE_SCALE=0.01 DURATION=12s` and `--
 
 † The host withheld 1,190 core-seconds during these two runs.
 
-**The target of 600 ms is missed with small keys, and the second series shows no gain for them.** The two series had different hosts and base commits, but the old builds' figures are alike, so change 5 may have cost what changes 1 to 4 gained. That was not isolated.
+**The target of 600 ms is missed with small keys, and the second series shows no gain for them.** The two series had different hosts and base commits, but the old builds' figures are alike, so change 5 was suspected of costing what changes 1 to 4 gained. [It does not](#the-run-cache-alone).
 Its reads wait for up to 200 ms, end in one event, and allocate about 10 MB on each survivor. The emulator is probably not the cause: a megabyte costs it 1.5 to 2.7 ms, as much as ten requests.
-Change 5 stays because the GETs would otherwise rise by a third. **The next step** is to compare, on one host, no cache, this one, and one that no read waits for.
+Change 5 stays because the GETs would otherwise rise by a third.
 
 ### CPU time of one takeover
 

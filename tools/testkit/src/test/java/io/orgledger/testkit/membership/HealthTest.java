@@ -440,7 +440,8 @@ class HealthTest {
       store.addRule(selectShard(faulty, 0), StoreFault.NONE, Duration.ofMillis(delayMillis));
       loaded.runLoad(peers, Duration.ofMillis(500));
     }
-    loaded.runLoad(peers, Fleet.RECOVERY_TIMEOUT);
+    // The delay has exceeded 1.2 s for 4 s by now.
+    loaded.runLoad(peers, isDeniedHeads ? Fleet.RECOVERY_TIMEOUT : Duration.ofMillis(100));
 
     assertThat(faulty.getEngine().findUnreadyReason()).contains("is healthy");
   }
