@@ -1,6 +1,6 @@
 # Latency at 400 replicas with HTTP and Zipf keys
 
-[The run at c0f3bc44](../../measurements/separate-machines-0.4.md) had exact totals. But its steady p99 was 225 ms, and its handoff p99 7.9 s, against targets of 110 and 130 ms. [The profile](../../measurements/where-the-time-goes.md#what-stands-in-the-way-1) has the causes.
+[The run at c0f3bc44](../../measurements/separate-machines-0.4.md) had exact totals. But its steady p99 was 225 ms, and its handoff p99 7.9 s, against targets of 110 and 130 ms. [The profile](../../measurements/where-the-time-goes.md#400-replicas-on-separate-machines-c0f3bc44) has the causes.
 
 | Cause | Change since | State |
 | --- | --- | --- |
