@@ -83,3 +83,12 @@ One short run each of 79652e24, with compilers still busy. None showed a cost th
 | The JVM's default inlining | 27,300 against 41,900 in a pair, even after 90 s |
 
 One engine in place of two had 43,300 against 38,400 in a pair. Those replicas see four cores and get one, so the default stays.
+
+## Against 0.3.0
+
+Three alternating runs on one 32-core host: `KEYS=40000 KEY_SIZE_SCALE=0.001 WARM_UP=30s benchmarks/throughput.sh batch --request-ids 400`. **The ranges overlap, so they show no gain over 0.3.0.**
+
+| Build | Thousand writes/s | The same for each server CPU-second | Refusals |
+| --- | --- | --- | --- |
+| 9454e765 | 304; 290; 418 | 41; 39; 54 | 317,717; 742,724; 143,238 |
+| 98689714 | 332; 415; 391 | 45; 55; 50 | 0; 24,467; 0 |

@@ -184,3 +184,33 @@ Times in seconds, and shares as for 100 replicas. The disk took at most 0.04%.
 2. **The ordinary tail is `forward` and `stream_travel` on machines with stolen time.** Each write passes an entry, a holder and a writer, so one slow machine in a hundred delays three writes in a hundred. Keys that did not move had 270 ms, against 379.
 3. **A typical write waits 48 ms for its segment**, where an empty put takes 30. A replica sends 1.1 KB to the store for each write.
 4. **After the loss of a third, writes wait for takeovers**, as at 100 replicas, and the other keys' p99 is 1.8 s.
+
+## One machine after the changes of 0.4.0, 98689714
+
+**The changes have not run on separate machines.** These are three runs on 32 cores that alternated with 0.3.0, with 10 restarts each. No write failed, and all totals were exact. The host withheld 49 core-seconds in the first run of 0.3.0, and at most 4 in the others.
+
+```sh
+KEYS=40000 RATE=15000 KEY_SIZE_SCALE=0.01 WARM_UP=15s DURATION=45s benchmarks/failover.sh rolling-restart --request-ids 400
+```
+
+| Figure | Limit | 0.3.0 | 98689714 |
+| --- | --- | --- | --- |
+| Write p50 | 30 | 53; 50; 49 | 50; 49; 48 |
+| Write p99 | 100 | 91; 84; 81 | 83; 82; 81 |
+| Handoff p99 | 100 | 103; 93; 91 | 88; 86; 85 |
+| Blocked writes | | 936; 1,033; 1,047 | 524; 512; 522 |
+| Their p99 | 155 | 136; 129; 115 | 118; 123; 120 |
+| Cores of replicas and emulators | | 13.1; 12.0; 12.1 | 11.7; 11.6; 11.6 |
+| Moves within the period | | 29,142; 33,312; 32,037 | 35,166; 35,085; 34,602 |
+| Dollars per million writes | | 0.310; 0.340; 0.330 | 0.352; 0.350; 0.347 |
+
+The median cost is 6% higher, and 10% more keys moved within the period. The stages and phases are those of the second run of 98689714.
+
+| Writes in the deploy | Total | queue | forward | key_wait | batch_wait | stream_travel | slot_wait | segment_put | root_put |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Typical | 47 | 0 | 1 | 0 | 7 | 1 | 2 | **36** | 0 |
+| Slowest 1% | 85 | 1 | 2 | 2 | 10 | 1 | 3 | **65** | 1 |
+| Waited for a key, typical | 60 | 1 | 4 | 10 | 5 | 1 | 3 | **37** | 0 |
+| The same, slowest 1% | 123 | 1 | 4 | **60** | 5 | 1 | 4 | 49 | 0 |
+
+Half, 90% and all of the starts took 3.0, 3.8 and 3.8 s, and of the drains 8.5, 13.3 and 13.4 s. On one machine, the handoff p99 is now within 5 ms of that of keys that do not move, and both wait for the store.
