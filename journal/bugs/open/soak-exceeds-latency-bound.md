@@ -13,4 +13,7 @@ Four causes are [fixed](../../decisions/http/soak-latency.md). At 8f1a0ff6, thre
 A transaction now checks its values after its reads, so the runs that a page miss discards no longer do. With 8 MB of numbers, such a run took 27 ms of CPU and takes 1.4 ms
 (medians of 21; `TransactionValueCheckTest`). The last run still takes 26 ms, since the holder cannot trust a Java client's value, and the core decodes inputs on the protocol thread. The soak was not timed with this change alone.
 
+**It failed CI once at 67738c39, with 407 ms**, and had passed at 79652e24 with 176 ms. Four runs side by side on eight cores each then had 613 ms at 79652e24, 871 at 25ca33cd, and 693 and 1,686 at 67738c39.
+Two minutes later, on 16 cores each, c0f3bc44 had 178 ms and 67738c39 had 200. The median was 59 ms in the failed run, against 47 to 52 in those that passed. So a slow host is the likely cause, but it was not traced, and a smaller margin is not excluded.
+
 The bound, the workload and the seed are unchanged.
