@@ -51,7 +51,8 @@ class IncompleteRecordTest extends PastReadFixture {
 
   @Test
   void findsNoEventInLargeInvoiceRun() {
-    startReplica(builder -> builder.addCommand(recordDailyUsage));
+    // On a slow machine, these large commands exceed the default timeout of 1 s.
+    startReplica(builder -> builder.setCommandTimeout(TIMEOUT).addCommand(recordDailyUsage));
     for (long index = 0; index < METER_COUNT; index += METERS_PER_WRITE) {
       saveCommand(ORG, recordDailyUsage, index);
     }
