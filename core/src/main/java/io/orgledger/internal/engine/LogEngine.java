@@ -177,7 +177,9 @@ public final class LogEngine {
             "pinned_pages");
 
     stateStore.setLogConfirmation(uploads);
-    stateStore.setCaptureMode(() -> settings.history().getCaptureMode(store.getFeatureLevel()));
+    stateStore.setCaptureMode(
+        () -> settings.history().getCaptureMode(store.getFeatureLevel()),
+        settings.history().maxInlineBytes());
     writeSizeLimit = new WriteSizeLimit(scheduler, store, metrics);
     stateStore.setSizeProbe(writeSizeLimit);
     history = new RoundHistory(metrics, listener::onKeyAcquired, listener::onKeyLost);

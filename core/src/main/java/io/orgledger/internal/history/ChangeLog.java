@@ -14,7 +14,6 @@ import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Request;
@@ -28,6 +27,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.time.RetentionPeriods;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,14 +67,6 @@ public final class ChangeLog {
   /** A time that no write without a causal time follows; 0 before this log gives such times. */
   private long activationTime;
 
-  /** One round of a key in this log. */
-  public interface LoggedRound extends PackedChanges.Round {
-    /** Keeps the writes up to {@code version} out of commits until a run has them. */
-    void requireRun(long version);
-
-    void runAfterAcquire(Runnable callback);
-  }
-
   private record HeadRound(byte[] getKeyBytes, long getKeyHash, long getRound)
       implements PackedChanges.Round {}
 
@@ -104,9 +96,9 @@ public final class ChangeLog {
     this.settings = settings;
     this.store = store;
     clock = new CausalClock(wallMillis);
-    memory =
-        new PooledReservation(
-            budget.getAccount("change_records", MemoryBudget.Priority.REQUEST, lifetime));
+    MemoryBudget.Account account =
+        budget.getAccount("change_records", MemoryBudget.Priority.REQUEST, lifetime);
+    memory = new PooledReservation(account);
     maxPendingBytes = Math.min(MAX_PENDING_BYTES, budget.getWorkLimitBytes() / WORK_LIMIT_DIVISOR);
     pendingHeads = new PendingHeads(store);
     intervals =
@@ -117,14 +109,26 @@ public final class ChangeLog {
             store,
             new Uploader(store, intervalConfirmation),
             clock,
-            () -> Math.min(openChunk.minTime, pendingHeads.getMinTime()),
+            this::getMinUnloggedTime,
             this::listAcknowledgedStandbys,
             memory,
             maxPendingBytes,
             metrics);
-    largeRecords = new LargeRecordWriter(scheduler, new Uploader(store, confirmation), memory);
+    largeRecords =
+        new LargeRecordWriter(
+            scheduler,
+            new Uploader(store, confirmation),
+            new PooledReservation(account),
+            maxPendingBytes,
+            this::logRecord);
     recordCount = metrics.getCounter("history_records_total");
-    metrics.setGauge("history_unarchived_bytes", this::getPendingBytes);
+    metrics.setGauge(
+        "history_unarchived_bytes", () -> getPendingBytes() + largeRecords.getHeapBytes());
+  }
+
+  private long getMinUnloggedTime() {
+    return Math.min(
+        openChunk.minTime, Math.min(pendingHeads.getMinTime(), largeRecords.getMinTime()));
   }
 
   /**
@@ -200,7 +204,7 @@ public final class ChangeLog {
     clock.advanceTo(time);
   }
 
-  /** Returns the heap of the records that are not archived. */
+  /** Returns the heap of the records that commits have or get next, and that are not archived. */
   public long getPendingBytes() {
     return memory.getUsedBytes() + openChunk.records.getLength();
   }
@@ -211,11 +215,23 @@ public final class ChangeLog {
         < (writeBytes <= SMALL_WRITE_BYTES ? maxPendingBytes : maxPendingBytes / 2);
   }
 
+  /** Like the above, and false while too many records wait behind a large one of {@code round}. */
+  public boolean admitsWrite(LoggedRound round, long writeBytes) {
+    return admitsWrite(writeBytes) && largeRecords.admitsWrite(round);
+  }
+
+  public boolean admitsLargeRecord(LoggedRound round) {
+    return largeRecords.admitsLargeRecord(round);
+  }
+
   /**
    * Records the write that was just applied to {@code state}. Returns the task that must run in
    * place of {@code onSaved}.
+   *
+   * @param onLoggable runs when writes that have waited for a large record may be logged
    */
-  public Runnable appendWrite(LoggedRound round, KeyState state, Runnable onSaved) {
+  public <R extends LoggedRound> Runnable appendWrite(
+      R round, KeyState state, Runnable onSaved, Consumer<R> onLoggable) {
     if (!isActive()) {
       return onSaved;
     }
@@ -229,18 +245,24 @@ public final class ChangeLog {
     if (change.isErasure()) {
       state.setErasureChangeTime();
     }
-    WireBuffer records = openChunk.records;
-    int start = records.getLength();
-    if (change.computeContentBytes() <= settings.maxInlineBytes()) {
-      PackedChanges.writeRecord(
-          round, state.getVersion(), state.getNextDueMillis(), change, records);
-    } else {
-      int length = uploadLargeRecord(round, state, change, previousTime);
-      PackedChanges.writeReference(round, state.getVersion(), change.isErasure(), length, records);
-    }
-    PackedChanges.setTimes(records.getArray(), start, previousTime, time);
-    openChunk.addTime(time);
     recordCount.increment();
+    boolean mustWait = change.precedingWrites() != null || largeRecords.hasWaitingWrites(round);
+    WireBuffer records = mustWait ? new WireBuffer(0) : openChunk.records;
+    int start = records.getLength();
+    PackedChanges.writeRecord(round, state.getVersion(), state.getNextDueMillis(), change, records);
+    PackedChanges.setTimes(records.getArray(), start, previousTime, time);
+    if (mustWait) {
+      return largeRecords.addWrite(
+          round, records, change.precedingWrites(), onSaved, () -> onLoggable.accept(round));
+    }
+    openChunk.addTime(time);
+    return countUnsaved(onSaved);
+  }
+
+  /** Adds one packed {@code record} to the next commit, like {@link #appendWrite}. */
+  private Runnable logRecord(WireBuffer record, Runnable onSaved) {
+    openChunk.records.writeBytes(record.getArray(), 0, record.getLength());
+    openChunk.addTime(PackedChanges.getTime(record.getArray(), 0));
     return countUnsaved(onSaved);
   }
 
@@ -276,24 +298,6 @@ public final class ChangeLog {
       }
       onSaved.run();
     };
-  }
-
-  /** Returns the packed length of the record. */
-  private int uploadLargeRecord(
-      LoggedRound round, KeyState state, CapturedChange change, long previousTime) {
-    var record = new WireBuffer(0);
-    PackedChanges.writeRecord(round, state.getVersion(), state.getNextDueMillis(), change, record);
-    PackedChanges.setTimes(record.getArray(), 0, previousTime, state.getChangeTime());
-    ChangeRecord reference =
-        ChangeRecord.newBuilder()
-            .setKey(new String(round.getKeyBytes(), UTF_8))
-            .setRound(round.getRound())
-            .setVersion(state.getVersion())
-            .setTime(state.getChangeTime())
-            .build();
-    largeRecords.uploadRecord(HistoryNames.getLargeRecordName(reference), record);
-    round.requireRun(state.getVersion());
-    return record.getLength();
   }
 
   /** Returns whether writes have records, so that a head may save them only under rule 49. */
@@ -414,11 +418,6 @@ public final class ChangeLog {
   public void fillRoot(Root.Builder root) {
     root.setLossEpochMillis(cluster.get().getLossyRestoreMillis());
     intervals.fillRoot(root);
-  }
-
-  /** Runs {@code callback} once a run may save the writes so far. */
-  public void runAfterLargeRecords(Runnable callback) {
-    largeRecords.runAfterUploads(callback);
   }
 
   /** Runs {@code callback} once no later root has a record of a batch so far. */

@@ -1,18 +1,24 @@
 package io.orgledger.internal.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.WireBuffer;
+import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.state.LoggedWrites;
 import io.orgledger.internal.store.Uploader;
 import java.util.ArrayDeque;
-import java.util.NavigableSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Queue;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores each large change record as its own object, so that commits and the archive carry only a
- * reference. Its write is saved by a run, which waits for the object (safety rule 45).
+ * reference. Until then its write and the key's later ones are in no commit or run (safety rule
+ * 45), so no other key waits for that object.
  */
 final class LargeRecordWriter {
   /** The record, and at most as much for its compression. */
@@ -21,43 +27,196 @@ final class LargeRecordWriter {
   private final Scheduler scheduler;
   private final Uploader uploader;
   private final PooledReservation memory;
-  private final NavigableSet<Long> runningNumbers = new TreeSet<>();
-  private final Queue<Waiter> waiters = new ArrayDeque<>();
-  private long lastNumber;
+  private final long limitBytes;
+  private final RecordLog log;
+  private final Map<LoggedRound, WriteQueue> queuesByRound = new LinkedHashMap<>();
 
-  private record Waiter(long number, Runnable callback) {}
+  /** The heap of the small records in all queues. */
+  private long smallBytes;
 
-  LargeRecordWriter(Scheduler scheduler, Uploader uploader, PooledReservation memory) {
+  /** Adds a packed record to the next commit. */
+  interface RecordLog {
+    /** Returns the task that must run in place of {@code onSaved}. */
+    Runnable logRecord(WireBuffer record, Runnable onSaved);
+  }
+
+  private static final class WaitingWrite {
+    /** A small record, or the reference to a large one. */
+    final WireBuffer record;
+
+    final long heapBytes;
+    final boolean isLarge;
+
+    /** Not null until the large record is stored. */
+    @Nullable LoggedWrites precedingWrites;
+
+    Runnable onSaved;
+
+    WaitingWrite(
+        WireBuffer record,
+        long heapBytes,
+        @Nullable LoggedWrites precedingWrites,
+        Runnable onSaved) {
+      this.record = record;
+      this.heapBytes = heapBytes;
+      isLarge = precedingWrites != null;
+      this.precedingWrites = precedingWrites;
+      this.onSaved = onSaved;
+    }
+  }
+
+  /** The writes of one round, from the first whose large record is not stored. */
+  private static final class WriteQueue {
+    final Queue<WaitingWrite> writes = new ArrayDeque<>();
+    long smallBytes;
+    long largeBytes;
+  }
+
+  LargeRecordWriter(
+      Scheduler scheduler,
+      Uploader uploader,
+      PooledReservation memory,
+      long limitBytes,
+      RecordLog log) {
     this.scheduler = scheduler;
     this.uploader = uploader;
     this.memory = memory;
+    this.limitBytes = limitBytes;
+    this.log = log;
   }
 
-  void uploadRecord(String name, WireBuffer record) {
-    long number = ++lastNumber;
-    long heapBytes = (long) COPY_COUNT * record.getLength();
-    runningNumbers.add(number);
-    memory.addBytes(heapBytes);
-    Consumer<Boolean> onStored =
-        isStored -> {
-          memory.removeBytes(heapBytes);
-          runningNumbers.remove(number);
-          runWaiters();
-        };
+  long getHeapBytes() {
+    return memory.getUsedBytes();
+  }
+
+  boolean hasWaitingWrites(LoggedRound round) {
+    return !queuesByRound.isEmpty() && queuesByRound.containsKey(round);
+  }
+
+  /** Returns the earliest time of a waiting write, or {@link Long#MAX_VALUE}. */
+  long getMinTime() {
+    return queuesByRound.values().stream()
+        .mapToLong(queue -> PackedChanges.getTime(queue.writes.element().record.getArray(), 0))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A round with waiting writes must leave as much free as its small records take. */
+  boolean admitsWrite(LoggedRound round) {
+    return !hasWaitingWrites(round)
+        || smallBytes + requireNonNull(queuesByRound.get(round)).smallBytes < limitBytes / 2;
+  }
+
+  /**
+   * A round with waiting writes must leave as much free as its large records take. One record can
+   * exceed the limit, so the first of any other round is admitted without the largest queue.
+   */
+  boolean admitsLargeRecord(LoggedRound round) {
+    long largeBytes = getHeapBytes() - smallBytes;
+    if (hasWaitingWrites(round)) {
+      return largeBytes + requireNonNull(queuesByRound.get(round)).largeBytes < limitBytes;
+    }
+    return largeBytes < limitBytes / 2 || largeBytes - findLargestQueueBytes() < limitBytes / 2;
+  }
+
+  private long findLargestQueueBytes() {
+    return queuesByRound.values().stream().mapToLong(queue -> queue.largeBytes).max().orElse(0);
+  }
+
+  /**
+   * Queues the write of the packed {@code record}, and returns the task that must run in place of
+   * {@code onSaved}.
+   *
+   * @param precedingWrites null for a small record, which needs {@link #hasWaitingWrites}
+   */
+  Runnable addWrite(
+      LoggedRound round,
+      WireBuffer record,
+      @Nullable LoggedWrites precedingWrites,
+      Runnable onSaved,
+      Runnable onLoggable) {
+    WriteQueue queue = queuesByRound.computeIfAbsent(round, unused -> new WriteQueue());
+    WaitingWrite write =
+        precedingWrites == null
+            ? new WaitingWrite(record, record.getArray().length, null, onSaved)
+            : new WaitingWrite(
+                createReference(round, record),
+                (long) COPY_COUNT * record.getLength() + precedingWrites.copiedBytes(),
+                precedingWrites,
+                onSaved);
+    queue.writes.add(write);
+    round.setLoggableWrites(queue.writes.element().precedingWrites);
+    memory.addBytes(write.heapBytes);
+    countBytes(queue, write, 1);
+    if (precedingWrites != null) {
+      uploadRecord(
+          round,
+          record,
+          () -> {
+            write.precedingWrites = null;
+            if (queue.writes.element().equals(write)) {
+              logRecords(round, queue);
+              onLoggable.run();
+            }
+          });
+    }
+    return () -> write.onSaved.run();
+  }
+
+  private void countBytes(WriteQueue queue, WaitingWrite write, int sign) {
+    if (write.isLarge) {
+      queue.largeBytes += sign * write.heapBytes;
+    } else {
+      queue.smallBytes += sign * write.heapBytes;
+      smallBytes += sign * write.heapBytes;
+    }
+  }
+
+  private static WireBuffer createReference(LoggedRound round, WireBuffer record) {
+    byte[] bytes = record.getArray();
+    var reference = new WireBuffer(0);
+    PackedChanges.writeReference(
+        round,
+        PackedChanges.getVersion(bytes, 0),
+        PackedChanges.isErasure(bytes, 0),
+        record.getLength(),
+        reference);
+    PackedChanges.setTimes(
+        reference.getArray(),
+        0,
+        PackedChanges.getPreviousTime(bytes, 0),
+        PackedChanges.getTime(bytes, 0));
+    return reference;
+  }
+
+  private void uploadRecord(LoggedRound round, WireBuffer record, Runnable onStored) {
+    String name =
+        HistoryNames.getLargeRecordName(
+            ChangeRecord.newBuilder()
+                .setKey(new String(round.getKeyBytes(), UTF_8))
+                .setRound(round.getRound())
+                .setVersion(PackedChanges.getVersion(record.getArray(), 0))
+                .setTime(PackedChanges.getTime(record.getArray(), 0))
+                .build());
+    // The end of the log cancels the upload without a callback.
     scheduler.computeAsync(
         () -> ChangeBlocks.encodeBlock(record),
-        body -> uploader.uploadObject(name, body, () -> false, onStored));
+        body -> uploader.uploadObject(name, body, () -> false, isStored -> onStored.run()));
   }
 
-  /** Runs {@code callback} once all records so far are stored. */
-  void runAfterUploads(Runnable callback) {
-    waiters.add(new Waiter(lastNumber, callback));
-    runWaiters();
-  }
-
-  private void runWaiters() {
-    while (!waiters.isEmpty() && runningNumbers.floor(waiters.element().number()) == null) {
-      waiters.remove().callback().run();
+  /** Logs the records before the next large one that is not stored. */
+  private void logRecords(LoggedRound round, WriteQueue queue) {
+    while (!queue.writes.isEmpty() && queue.writes.element().precedingWrites == null) {
+      WaitingWrite write = queue.writes.remove();
+      write.onSaved = log.logRecord(write.record, write.onSaved);
+      memory.removeBytes(write.heapBytes);
+      countBytes(queue, write, -1);
+    }
+    if (queue.writes.isEmpty()) {
+      queuesByRound.remove(round);
+      round.setLoggableWrites(null);
+    } else {
+      round.setLoggableWrites(queue.writes.element().precedingWrites);
     }
   }
 }

@@ -16,6 +16,7 @@ import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.page.Checkpoint;
 import io.orgledger.internal.page.PageFailure;
+import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
@@ -143,20 +144,38 @@ final class Checkpointer {
     // After a failed checkpoint only small writes are admitted; admitsFiring checks the exact size.
     long writeBytes = held.checkpointFailed ? 0 : settings.checkpointBytes() / 16;
     return evictor.isMemoryFull()
-        || !log.getChanges().admitsWrite(writeBytes)
+        || !log.getChanges().admitsWrite(held.getListing(), writeBytes)
+        || !log.getChanges().admitsLargeRecord(held.getListing())
         || !backlog.admitsWrite(held, writeBytes, /* overheadBytes= */ 0);
   }
 
   /** The writes of keys that are not due count as states, so their limit applies too. */
   boolean admitsWrite(HeldKey held, long writeBytes, long overheadBytes) {
     return (LogBacklog.isSmallWrite(writeBytes, overheadBytes) || !evictor.isMemoryFull())
-        && log.getChanges().admitsWrite(writeBytes)
+        && log.getChanges().admitsWrite(held.getListing(), writeBytes)
         && backlog.admitsWrite(held, writeBytes, overheadBytes);
   }
 
   boolean admitsFiring(HeldKey held, long writeBytes, long overheadBytes) {
     return backlog.hasFiringHeadroom(writeBytes, overheadBytes)
         && admitsWrite(held, writeBytes, overheadBytes);
+  }
+
+  /** Returns the admission of one run of a request or, if {@code isFiring}, of a timer. */
+  PagePins.WriteAdmission createAdmission(HeldKey held, boolean isFiring) {
+    return new PagePins.WriteAdmission() {
+      @Override
+      public boolean admitsWrite(long writeBytes, long overheadBytes) {
+        return isFiring
+            ? admitsFiring(held, writeBytes, overheadBytes)
+            : Checkpointer.this.admitsWrite(held, writeBytes, overheadBytes);
+      }
+
+      @Override
+      public boolean admitsLargeRecord() {
+        return log.getChanges().admitsLargeRecord(held.getListing());
+      }
+    };
   }
 
   void measureFiring(HeldKey held, Runnable commit) {

@@ -89,10 +89,7 @@ final class RequestExecutor {
     PagePins pins =
         call.pins != null
             ? call.pins
-            : new PagePins(
-                memory,
-                (writeBytes, overheadBytes) ->
-                    checkpointer.admitsWrite(held, writeBytes, overheadBytes));
+            : new PagePins(memory, checkpointer.createAdmission(held, /* isFiring= */ false));
     Outcome outcome = runner.runRequest(held.getKey(), held.getRound(), state, call.request, pins);
     long endNanos = scheduler.getNanos();
     held.recordRun(startNanos, endNanos);

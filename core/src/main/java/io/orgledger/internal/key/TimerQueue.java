@@ -315,11 +315,7 @@ final class TimerQueue {
       suspendKey(held, RETRY_MILLIS);
       return;
     }
-    PagePins pins =
-        new PagePins(
-            budget,
-            (writeBytes, overheadBytes) ->
-                checkpointer.admitsFiring(held, writeBytes, overheadBytes));
+    PagePins pins = new PagePins(budget, checkpointer.createAdmission(held, /* isFiring= */ true));
     pins.abandonLoadsWhen(isFailing);
     RetainedPages retained = retainedPagesByKey.remove(held);
     if (retained != null) {

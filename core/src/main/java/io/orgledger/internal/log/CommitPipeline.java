@@ -153,6 +153,14 @@ final class CommitPipeline {
     accumulator.markDirty(key);
   }
 
+  /** Further writes of {@code key} have their records. Unless it is deferred, it is dirty. */
+  void onWritesLoggable(LogKeyEntry key) {
+    if (key.deferred) {
+      runSet.deferKey(key);
+      runSet.startMaintenance();
+    }
+  }
+
   void onSpilled(List<DeferredWrites> writes) {
     accumulator.addStoredWrites(writes);
     hasSpilledForRoot = stream.isRootIntervalOver();

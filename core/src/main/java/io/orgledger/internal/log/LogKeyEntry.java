@@ -9,11 +9,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
-import io.orgledger.internal.history.ChangeLog;
+import io.orgledger.internal.history.LoggedRound;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.state.LoggedWrites;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <= current}: the head holds the base, an accepted batch the saved, and a sent batch the logged
  * one.
  */
-public final class LogKeyEntry implements ChangeLog.LoggedRound {
+public final class LogKeyEntry implements LoggedRound {
   /** Bounds the size of a cached record, whose encoding may be wasted. */
   private static final int MAX_CACHED_LOG_BYTES = 32 << 10;
 
@@ -47,11 +48,13 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
   /** Until the acquire is logged: the previous round's writes that a reserved head lacks. */
   private @Nullable Delta copiedWrites;
 
+  /** While the later writes wait for a large change record: all that a run may have (rule 45). */
+  private @Nullable LoggedWrites loggableWrites;
+
   private long baseVersion;
   private long savedVersion;
   private long loggedVersion;
   private long loggedDueMillis;
-  private long lastRunOnlyVersion;
   private long unloadedChangeTime;
   private long unloadedDelayStartMillis;
   private Listing listing = Listing.LISTING_ACQUIRED;
@@ -64,7 +67,7 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
   /** Whether the next commit has this key in its list. */
   boolean dirty;
 
-  /** Whether the writes after the logged version wait for a run, being too large for the root. */
+  /** Whether the writes after the logged version wait for a run, for their size or records. */
   boolean deferred;
 
   /** The writes whose callbacks the log writer holds. */
@@ -321,8 +324,22 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
   }
 
   @Override
-  public void requireRun(long version) {
-    lastRunOnlyVersion = version;
+  public void setLoggableWrites(@Nullable LoggedWrites writes) {
+    loggableWrites = writes;
+  }
+
+  /** Returns the last version that a run may have. */
+  long getLoggableVersion() {
+    return loggableWrites == null ? getVersion() : loggableWrites.lastVersion();
+  }
+
+  long getLoggableDueMillis() {
+    return loggableWrites == null ? getNextDueMillis() : loggableWrites.nextDueMillis();
+  }
+
+  /** A release follows the round's last write. */
+  Listing getLoggableListing() {
+    return loggableWrites == null ? listing : Listing.LISTING_ACQUIRED;
   }
 
   Listing getListing() {
@@ -386,7 +403,10 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
     if (state == null) {
       return unloadedWrites.isEmpty() || version >= loggedVersion ? loggedVersion : baseVersion;
     }
-    return Math.min(Math.max(version, baseVersion), getVersion());
+    long afterVersion = Math.min(Math.max(version, baseVersion), getLoggableVersion());
+    return loggableWrites != null && afterVersion < loggableWrites.lastVersion()
+        ? loggableWrites.afterVersion()
+        : afterVersion;
   }
 
   /**
@@ -401,6 +421,20 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
     } else {
       state.writeDelta(afterVersion, output);
     }
+    output.endField(start);
+  }
+
+  /**
+   * Like {@link #writeRecord}, up to {@link #getLoggableVersion}. {@code afterVersion} must be
+   * below that, and a result of {@link #clampAfterVersion}.
+   */
+  void writeRunRecord(long afterVersion, WireBuffer output) {
+    if (loggableWrites == null) {
+      writeRecord(afterVersion, output);
+      return;
+    }
+    int start = beginRecord(getLoggableListing(), output);
+    output.writeBytes(loggableWrites.delta());
     output.endField(start);
   }
 
@@ -437,7 +471,7 @@ public final class LogKeyEntry implements ChangeLog.LoggedRound {
       copiedWrites = null;
     }
     if (getVersion() == (copies == null ? loggedVersion : copies.getLastVersion())
-        || (output.getLength() - start <= maxRecordBytes && lastRunOnlyVersion <= loggedVersion)) {
+        || (output.getLength() - start <= maxRecordBytes && loggableWrites == null)) {
       loggedDueMillis = getNextDueMillis();
       markLogged(listing, getVersion());
       return true;

@@ -23,6 +23,7 @@ import io.orgledger.internal.store.Uploader;
 import io.orgledger.internal.stream.StreamService;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class LogWriter {
   private final RecordPurger purger;
   private final StreamService streams;
   private final ChangeLog changes;
+  private final Consumer<LogKeyEntry> onLoggable;
 
   private final class RootListener implements RootWriter.Listener {
     @Override
@@ -116,7 +118,7 @@ public final class LogWriter {
             settings,
             store,
             stores.createClient(Priority.BACKGROUND, lifetime),
-            callback -> changes.runAfterLargeRecords(() -> confirmation.confirmOpen(callback)),
+            confirmation,
             memory.getAccount("log_runs", MemoryBudget.Priority.RECLAIM, lifetime),
             this::isCongested,
             metrics.createScopedView(lifetime),
@@ -134,6 +136,7 @@ public final class LogWriter {
             hedging,
             streams,
             metrics);
+    onLoggable = pipeline::onWritesLoggable;
   }
 
   private void onSpilled(List<DeferredWrites> writes) {
@@ -181,7 +184,8 @@ public final class LogWriter {
     if (!key.isServing()) {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
-    pipeline.appendWrite(key, changes.appendWrite(key, requireNonNull(key.getState()), onSaved));
+    pipeline.appendWrite(
+        key, changes.appendWrite(key, requireNonNull(key.getState()), onSaved, onLoggable));
   }
 
   /** Returns the times of the batch that was saved last, or whose callbacks are running. */

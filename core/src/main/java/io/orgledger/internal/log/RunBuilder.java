@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * Encodes one run, in slices that keep the protocol thread responsive. A key whose only input is
- * one batch keeps that record. Any other record is encoded from memory and ends at its key's
- * current version, which may be unsaved: only a later root makes the run visible, and that root
+ * one batch keeps that record. Any other record is encoded from memory and ends at its key's last
+ * loggable version, which may be unsaved: only a later root makes the run visible, and that root
  * thereby saves those writes.
  */
 final class RunBuilder {
@@ -145,18 +145,18 @@ final class RunBuilder {
   private void encodeKey(LogKeyEntry key, long inputVersion, WireBuffer slice) {
     int start = slice.getLength();
     long afterVersion = key.clampAfterVersion(inputVersion);
-    long lastVersion = key.getVersion();
+    long lastVersion = key.getLoggableVersion();
     if (lastVersion > afterVersion) {
       ObjectFormat.RUN_RECORD.beginFrame(slice);
-      key.writeRecord(afterVersion, slice);
+      key.writeRunRecord(afterVersion, slice);
       ObjectFormat.endFrame(slice, start);
     }
     addEntry(
         key,
-        key.getListing(),
+        key.getLoggableListing(),
         afterVersion,
         lastVersion,
-        key.getNextDueMillis(),
+        key.getLoggableDueMillis(),
         slice.getLength() - start);
     if (key.deferred) {
       deferredWrites.add(new DeferredWrites(key, lastVersion));

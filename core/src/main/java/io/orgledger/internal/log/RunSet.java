@@ -130,9 +130,11 @@ final class RunSet {
     batchBytes += batch.getSizeBytes();
   }
 
-  /** Has the next spill include the key's writes after its logged version. */
+  /** Has the next spill include the key's loggable writes after its logged version, if any. */
   void deferKey(LogKeyEntry key) {
-    deferredKeys.addKey(key, key.getLoggedVersion());
+    if (key.getLoggableVersion() > key.getLoggedVersion()) {
+      deferredKeys.addKey(key, key.getLoggedVersion());
+    }
   }
 
   void setStreaming(boolean streaming) {

@@ -119,10 +119,21 @@ public record Item(String name, int nameBytes, Kind kind, ByteString payload) {
   }
 
   public void writePacked(WireBuffer output) {
+    writePackedPrefix(output);
+    output.writeBytes(payload);
+  }
+
+  /** Returns the packed item, without a copy of its payload. */
+  public ByteString packSharingPayload() {
+    var prefix = new WireBuffer(getPackedBytes() - payload.size());
+    writePackedPrefix(prefix);
+    return prefix.toByteString().concat(payload);
+  }
+
+  private void writePackedPrefix(WireBuffer output) {
     output.writeVarint(nameBytes);
     output.writeBytes(name.getBytes(UTF_8), 0, nameBytes);
     output.writeVarint(getDescriptor());
-    output.writeBytes(payload);
   }
 
   /** Reads one packed item. The payload is copied, so that it does not retain its page. */

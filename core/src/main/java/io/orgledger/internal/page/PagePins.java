@@ -68,6 +68,11 @@ public final class PagePins {
   public interface WriteAdmission {
     /** The write has {@code writeBytes} encoded, and takes {@code overheadBytes} more heap. */
     boolean admitsWrite(long writeBytes, long overheadBytes);
+
+    /** Returns whether the write's change record may need an object of its own. */
+    default boolean admitsLargeRecord() {
+      return true;
+    }
   }
 
   /** Work other than a page load that must end before a write runs again. */
@@ -105,6 +110,13 @@ public final class PagePins {
       throw new WriteRefusedException();
     }
     requirePrerequisite(sizeProbe);
+  }
+
+  /** Throws a {@link WriteRefusedException} if the write may not have a large change record. */
+  public void checkLargeRecordAdmitted() {
+    if (!writeAdmission.admitsLargeRecord()) {
+      throw new WriteRefusedException();
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldValues one for each of {@code mutations}: null for an absent entry, or {@link #UNKNOWN}
  * @param nowMillis the holder's time of the write
+ * @param precedingWrites null unless the record is large, and so needs an object of its own
  */
 public record CapturedChange(
-    Origin origin, List<Mutation> mutations, List<@Nullable ByteString> oldValues, long nowMillis) {
+    Origin origin,
+    List<Mutation> mutations,
+    List<@Nullable ByteString> oldValues,
+    long nowMillis,
+    @Nullable LoggedWrites precedingWrites) {
   /** Compared by identity. */
   public static final ByteString UNKNOWN = ByteString.copyFromUtf8("?");
 
@@ -51,6 +57,11 @@ public record CapturedChange(
     ALL
   }
 
+  /** Which writes are captured, and the content size above which a record is large. */
+  record Policy(Supplier<Mode> mode, int maxInlineBytes) {
+    static final Policy NONE = new Policy(() -> Mode.NONE, Integer.MAX_VALUE);
+  }
+
   static CapturedChange capture(
       Origin origin,
       List<Mutation> mutations,
@@ -69,7 +80,12 @@ public record CapturedChange(
     if (oldBytes > MAX_OLD_VALUE_BYTES) {
       dropLargestValues(oldValues, oldBytes);
     }
-    return new CapturedChange(origin, mutations, Arrays.asList(oldValues), nowMillis);
+    return new CapturedChange(
+        origin, mutations, Arrays.asList(oldValues), nowMillis, /* precedingWrites= */ null);
+  }
+
+  CapturedChange withPrecedingWrites(LoggedWrites writes) {
+    return new CapturedChange(origin, mutations, oldValues, nowMillis, writes);
   }
 
   private static void dropLargestValues(@Nullable ByteString[] oldValues, long oldBytes) {

@@ -221,6 +221,7 @@ public interface KeyState {
   /**
    * Keeps what the change record of the next {@link #applyWrite} needs, if the cluster records it.
    * Loads no page, so the old value of an entry that the write has not read may stay unknown.
+   * {@code pins} can refuse the large record of a command.
    */
   void captureChange(
       CapturedChange.Origin origin, List<Mutation> mutations, long nowMillis, PagePins pins);

@@ -58,7 +58,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A key's state as a layout of immutable pages, plus buffers of entries and request ids. */
@@ -78,7 +77,7 @@ final class PagedKeyState implements KeyState {
   private final IdReader idReader;
   private final SizeLimits limits;
   private final PageLifecycle lifecycle;
-  private final Supplier<CapturedChange.Mode> captureMode;
+  private final CapturedChange.Policy capturePolicy;
   private Layout layout;
   private long layoutHeapBytes;
 
@@ -108,7 +107,7 @@ final class PagedKeyState implements KeyState {
       PageStore pages,
       PageLifecycle lifecycle,
       long maxStateBytes,
-      Supplier<CapturedChange.Mode> captureMode)
+      CapturedChange.Policy capturePolicy)
       throws CorruptObjectException {
     String headName = ObjectNames.getHeadName(key);
     Snapshot snapshot = replayed.snapshot();
@@ -116,7 +115,7 @@ final class PagedKeyState implements KeyState {
     this.key = key;
     this.pages = pages;
     this.lifecycle = lifecycle;
-    this.captureMode = captureMode;
+    this.capturePolicy = capturePolicy;
     TimeBounds now = pages.readTime();
     this.layout = Layout.decode(headName, snapshot).withTimes(buffer, now).withValidFloor(now);
     this.layoutHeapBytes = layout.computeHeapBytes();
@@ -198,12 +197,38 @@ final class PagedKeyState implements KeyState {
           baseVersion,
           version);
     }
-    output.writeVarintField(Delta.AFTER_VERSION_FIELD_NUMBER, afterVersion);
-    output.writeVarintField(Delta.LAST_VERSION_FIELD_NUMBER, version);
-    output.writeVarintField(Delta.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
+    writeFieldsBeforeItems(afterVersion, output);
     int itemsStart = output.beginField(Delta.ITEMS_FIELD_NUMBER);
     entries.writeItemsAfter(afterVersion, output);
     output.endField(itemsStart);
+    writeFieldsAfterItems(afterVersion, output);
+  }
+
+  private LoggedWrites copyLoggedWrites() {
+    var smallItems = new WireBuffer(0);
+    ByteString largeItems = entries.shareLargeItemsAfter(baseVersion, smallItems);
+    var fields = new WireBuffer(0);
+    writeFieldsBeforeItems(baseVersion, fields);
+    writeFieldsAfterItems(baseVersion, fields);
+    fields.writeDelimitedTag(Delta.ITEMS_FIELD_NUMBER);
+    fields.writeVarint((long) smallItems.getLength() + largeItems.size());
+    fields.writeBytes(smallItems.toByteString());
+    fields.trimCapacity();
+    return new LoggedWrites(
+        baseVersion,
+        version,
+        nextDueMillis,
+        fields.toByteString().concat(largeItems),
+        fields.getLength());
+  }
+
+  private void writeFieldsBeforeItems(long afterVersion, WireBuffer output) {
+    output.writeVarintField(Delta.AFTER_VERSION_FIELD_NUMBER, afterVersion);
+    output.writeVarintField(Delta.LAST_VERSION_FIELD_NUMBER, version);
+    output.writeVarintField(Delta.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
+  }
+
+  private void writeFieldsAfterItems(long afterVersion, WireBuffer output) {
     int firstId = ids.findFirstAfter(afterVersion);
     if (firstId < ids.getRecords().getCount()) {
       int idsStart = output.beginField(Delta.IDS_FIELD_NUMBER);
@@ -631,11 +656,18 @@ final class PagedKeyState implements KeyState {
   @Override
   public void captureChange(
       CapturedChange.Origin origin, List<Mutation> mutations, long nowMillis, PagePins pins) {
-    CapturedChange.Mode mode = captureMode.get();
+    CapturedChange.Mode mode = capturePolicy.mode().get();
     if (mode == CapturedChange.Mode.ALL
         || (mode == CapturedChange.Mode.ERASURES && CapturedChange.isErasure(mutations))) {
-      change =
+      CapturedChange captured =
           CapturedChange.capture(origin, mutations, nowMillis, name -> findCachedValue(name, pins));
+      if (captured.computeContentBytes() > capturePolicy.maxInlineBytes()) {
+        if (!origin.equals(CapturedChange.Origin.BOOKKEEPING)) {
+          pins.checkLargeRecordAdmitted();
+        }
+        captured = captured.withPrecedingWrites(copyLoggedWrites());
+      }
+      change = captured;
     }
   }
 

@@ -37,7 +37,7 @@ public final class PagedStateStore implements StateStore {
   private final TimeSource timeSource;
   private final StateSettings settings;
   private final PageStore pages;
-  private Supplier<CapturedChange.Mode> captureMode = () -> CapturedChange.Mode.NONE;
+  private CapturedChange.Policy capturePolicy = CapturedChange.Policy.NONE;
   private final MergePermits mergePermits;
   private final Metrics.Counter collisionCount;
 
@@ -121,7 +121,7 @@ public final class PagedStateStore implements StateStore {
   private KeyState createState(String key, SnapshotReplay.Result replayed)
       throws CorruptObjectException {
     return new PagedKeyState(
-        key, replayed, pages, createLifecycle(key), settings.maxStateBytes(), captureMode);
+        key, replayed, pages, createLifecycle(key), settings.maxStateBytes(), capturePolicy);
   }
 
   @Override
@@ -228,15 +228,16 @@ public final class PagedStateStore implements StateStore {
   }
 
   /** Sets which writes the states that are opened from now on capture for the change history. */
-  public void setCaptureMode(Supplier<CapturedChange.Mode> captureMode) {
+  public void setCaptureMode(Supplier<CapturedChange.Mode> captureMode, int maxInlineBytes) {
     // The feature level never falls, and each write would read it through all layers of the store.
     CapturedChange.Mode[] knownMode = {CapturedChange.Mode.NONE};
-    this.captureMode =
+    Supplier<CapturedChange.Mode> cachedMode =
         () -> {
           if (knownMode[0] == CapturedChange.Mode.NONE) {
             knownMode[0] = captureMode.get();
           }
           return knownMode[0];
         };
+    capturePolicy = new CapturedChange.Policy(cachedMode, maxInlineBytes);
   }
 }

@@ -104,7 +104,7 @@ final class SnapshotBuilder {
               pages,
               lifecycle,
               settings.maxStateBytes(),
-              () -> CapturedChange.Mode.NONE));
+              CapturedChange.Policy.NONE));
     } catch (CorruptObjectException e) {
       throw new IllegalArgumentException("invalid image version " + image.version(), e);
     }

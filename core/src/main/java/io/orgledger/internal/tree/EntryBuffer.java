@@ -11,6 +11,7 @@ import io.orgledger.internal.page.ItemCursor;
 import io.orgledger.internal.page.Node;
 import io.orgledger.internal.page.PageAddress;
 import io.orgledger.internal.page.ScanRange;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class EntryBuffer {
 
   /** Values up to this size are overwritten in place. */
   private static final int MAX_INLINE_BYTES = 256;
+
+  /** A smaller item takes less heap as a copy than as a part of a rope. */
+  private static final int MIN_SHARED_BYTES = 512;
 
   private final TreeMap<String, Change> changes = new TreeMap<>(EntryNames.ORDER);
   private ChunkedItems base;
@@ -263,6 +267,24 @@ public final class EntryBuffer {
         change = change.older) {
       change.writeItem(output);
     }
+  }
+
+  /**
+   * Like {@link #writeItemsAfter}, for only the small items. Returns the others packed, without
+   * copies of their values.
+   */
+  public ByteString shareLargeItemsAfter(long version, WireBuffer smallItems) {
+    List<ByteString> largeItems = new ArrayList<>();
+    for (Change change = newest;
+        change != null && change.version > version;
+        change = change.older) {
+      if (change.packedBytes < MIN_SHARED_BYTES) {
+        change.writeItem(smallItems);
+      } else {
+        largeItems.add(change.getItem().packSharingPayload());
+      }
+    }
+    return ByteString.copyFrom(largeItems);
   }
 
   /**

@@ -246,6 +246,33 @@ class ArchiveScenarioTest {
   }
 
   @Test
+  void omitsLoggedRecordOfLargeWriteWhoseRunIsNotStored() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    SimulatedReplica successor = scenario.startReplica("b");
+    String otherKey =
+        Scenario.findKeys("a", "b").filter(key -> !key.equals(KEY)).findFirst().orElseThrow();
+    scenario.saveWrites(holder, 1);
+    scenario.store.addRule(
+        request -> request.isPut(ObjectNames.getRunPrefix(holder.getLogId())),
+        StoreFault.FAIL,
+        Duration.ZERO);
+    scenario.cluster.submitWrite(holder, createLargeWrite(5000), TIMEOUT);
+    scenario.world.runFor(Duration.ofSeconds(1));
+    // This commit has the reference to the large record.
+    scenario.saveWrite(holder, scenario.createWrite(otherKey));
+    scenario.world.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.audit.getSavedVersion(KEY)).as("the write needs its run").isEqualTo(1);
+
+    holder.getProcess().crash();
+    scenario.store.heal();
+    scenario.world.runFor(Duration.ofSeconds(2));
+    scenario.saveWrite(successor, createLargeWrite(6000));
+
+    ChangeRecord second = readRecords(KeyRange.ofVersions(1, 2)).get(0);
+    assertThat(second.getEntriesList()).anyMatch(entry -> entry.getNewValue().size() == 6000);
+  }
+
+  @Test
   void refusesWritesWhileArchiveCannotBeWrittenAndLosesNoRecord() {
     EngineSettings defaults = ClusterSettings.DEFAULT.engine();
     var engine =

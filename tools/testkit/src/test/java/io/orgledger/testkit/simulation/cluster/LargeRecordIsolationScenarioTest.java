@@ -10,7 +10,6 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.proto.Request;
@@ -56,7 +55,6 @@ class LargeRecordIsolationScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = OTHER_WRITE)
   void savesLargeWriteWhileRecordPutsOfAnotherKeyFail() {
     scenario.saveWrites(holder, 1);
     scenario.store.addRule(
@@ -73,7 +71,6 @@ class LargeRecordIsolationScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = OTHER_WRITE)
   void savesSmallWriteWhileAnotherKeyReplacesLargeValues() {
     assertThat(scenario.waitForResponse(submitLargeValues(1)).getResponse().getErrorCode())
         .isEmpty();
@@ -90,6 +87,74 @@ class LargeRecordIsolationScenarioTest {
     assertThat(scenario.waitForResponse(other).getResponse().getErrorCode())
         .as(OTHER_WRITE)
         .isEmpty();
+  }
+
+  @Test
+  void savesLargeWriteWhileRecordOfAnotherKeyExceedsLimit() {
+    failRecordPuts("large");
+    submitLargeValues(1);
+    submitLargeValues(2);
+    scenario.world.runFor(Duration.ofSeconds(2));
+
+    Call other = scenario.sendWrite(holder, createLargeWrite(OTHER_KEY));
+
+    assertThat(other.getResponse().getErrorCode()).as(OTHER_WRITE).isEmpty();
+  }
+
+  @Test
+  void keepsEarlierWritesOfKeyWhoseRunsAreRewrittenWhileItsRecordPutsFail() {
+    SimulatedReplica successor = scenario.startReplica("b");
+    String otherKey =
+        Scenario.findKeys("a", "b").filter(key -> !key.equals(KEY)).findFirst().orElseThrow();
+    scenario.saveWrites(holder, 3);
+    scenario.saveWrite(holder, createLargeWrite(KEY));
+    failRecordPuts(KEY);
+    scenario.cluster.submitWrite(holder, createLargeWrite(KEY), TIMEOUT);
+    scenario.submitWrite(holder);
+    long mergeCount = holder.getMetric("log_merges_total");
+
+    for (int count = 0; count < 20; count++) {
+      scenario.saveWrite(holder, createLargeWrite(otherKey));
+    }
+    assertThat(holder.getMetric("log_merges_total")).isGreaterThan(mergeCount);
+    assertThat(scenario.audit.getSavedVersion(KEY)).isEqualTo(4);
+    holder.getProcess().crash();
+    scenario.world.runFor(TIMEOUT.multipliedBy(2));
+
+    assertThat(scenario.saveWrite(successor, scenario.createWrite(KEY)).getResponse().getVersion())
+        .isEqualTo(5);
+  }
+
+  @Test
+  void savesWriteWhoseRecordIsStoredBeforeThatOfLaterWrite() {
+    HeldRequest firstPut = holdRecordPut();
+    Call first = scenario.cluster.submitWrite(holder, createLargeWrite(KEY), TIMEOUT);
+    scenario.waitUntil(firstPut::isCaptured);
+    HeldRequest secondPut = holdRecordPut();
+    Call small = scenario.submitWrite(holder);
+    scenario.world.runFor(Duration.ofMillis(50));
+    Call second = scenario.cluster.submitWrite(holder, createLargeWrite(KEY), TIMEOUT);
+    scenario.waitUntil(secondPut::isCaptured);
+
+    firstPut.release();
+
+    assertThat(scenario.waitForResponse(first).isAcknowledged()).isTrue();
+    assertThat(scenario.waitForResponse(small).isAcknowledged()).isTrue();
+    assertThat(scenario.audit.getSavedVersion(KEY)).isEqualTo(2);
+    secondPut.release();
+    assertThat(scenario.waitForResponse(second).isAcknowledged()).isTrue();
+  }
+
+  private HeldRequest holdRecordPut() {
+    return scenario.store.holdNext(
+        request -> request.isPut("") && request.name().contains("/large/"));
+  }
+
+  private void failRecordPuts(String key) {
+    scenario.store.addRule(
+        request -> request.name().contains("/large/" + ObjectNames.encodeText(key)),
+        StoreFault.FAIL,
+        Duration.ZERO);
   }
 
   private SimulatedCluster.ClientWrite createLargeWrite(String key) {
