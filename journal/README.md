@@ -148,6 +148,7 @@ The journal records why the system is as it is: each problem, the options with t
 | [loss-epoch](decisions/state/loss-epoch.md) | Procedures that drop saved writes raise one epoch; cursors name their cluster; nothing regional depends on a zonal write | Current |
 | [change-history](decisions/state/change-history.md) | Change records, their archive in 16 partitions, and consistent cuts | Current |
 | [messages](decisions/state/messages.md) | Messages are outbox entries with receipts by sequence number; transfers are opt-in | Current |
+| [message-window](decisions/state/message-window.md) | A sender attempts the first 1,024 pending messages of a pair, and each receiver has its own permits | Current |
 | [history-memory](decisions/state/history-memory.md) | Merges of the history keep parts of blocks, and every step reserves its memory | Current |
 | [standby](decisions/state/standby.md) | A standby cluster follows the history, and a promotion fences the primary | Current; its cost at full scale is open |
 | [verified-promotion](decisions/state/verified-promotion.md) | A promotion infers no loss, checks before its fence, and compares every key after it | Current |

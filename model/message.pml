@@ -17,11 +17,11 @@
 /* The sender. Sets of messages are bit masks. */
 byte sent_count, pending, debited, completed, refunded;
 
-/* The network: for each message, the first pending sequences of its attempts, and the outcomes of its answers. */
+/* The network: for each message, the sets of completed messages that its attempts report, and the outcomes of its answers. */
 byte attempts[MESSAGE_COUNT], answers[MESSAGE_COUNT];
 
 /* The receiver. */
-byte first_pending, receipts[MESSAGE_COUNT], credited;
+byte known_completed, receipts[MESSAGE_COUNT], credited;
 
 /* The message of the receiver's last write, plus one; 0 if that write had none. */
 byte last_received;
@@ -30,9 +30,10 @@ inline start_attempt(sequence) {
   d_step {
     pending & BIT(sequence);
 #ifdef MUTANT_ATTEMPT_COMPLETES_EARLIER_MESSAGES
-    attempts[sequence] = attempts[sequence] | BIT(sequence)
+    attempts[sequence] = attempts[sequence] | BIT(BIT(sequence) - 1)
 #else
-    attempts[sequence] = attempts[sequence] | BIT((pending & 1 -> 0 : (pending & 2 -> 1 : 2)))
+    /* The messages before the first pending one. An attempt may also report the gaps between later ones. */
+    attempts[sequence] = attempts[sequence] | BIT((pending & 1 -> 0 : (pending & 2 -> 1 : 3))) | BIT((BIT(sequence) - 1) & ~pending)
 #endif
   }
 }
@@ -48,18 +49,22 @@ inline complete_message(sequence, outcome) {
   }
 }
 
-inline receive_message(sequence, attempt_first, outcome) {
+inline receive_message(sequence, reported, outcome) {
   d_step {
-    attempts[sequence] & BIT(attempt_first);
+    attempts[sequence] & BIT(reported);
     if
     :: receipts[sequence] != NONE -> answers[sequence] = answers[sequence] | receipts[sequence]
 #ifndef MUTANT_STALE_ATTEMPT_IS_APPLIED
-    :: receipts[sequence] == NONE && sequence < first_pending -> assert(!(pending & BIT(sequence)))
+    :: receipts[sequence] == NONE && (known_completed & BIT(sequence)) -> assert(!(pending & BIT(sequence)))
 #endif
     :: else ->
-       first_pending = (attempt_first > first_pending -> attempt_first : first_pending);
-       receipts[0] = (first_pending > 0 -> NONE : receipts[0]);
-       receipts[1] = (first_pending > 1 -> NONE : receipts[1]);
+#ifdef MUTANT_GAPS_NOT_STORED
+       known_completed = known_completed | (reported == 2 -> 0 : reported);
+#else
+       known_completed = known_completed | reported;
+#endif
+       receipts[0] = (reported & 1 -> NONE : receipts[0]);
+       receipts[1] = (reported & 2 -> NONE : receipts[1]);
 #ifdef MUTANT_REJECTION_WITHOUT_RECEIPT
        receipts[sequence] = (outcome == APPLIED -> APPLIED : NONE);
 #else
@@ -85,6 +90,8 @@ active [MESSAGE_COUNT] proctype message() {
   :: receive_message(_pid, 1, REJECTED)
   :: receive_message(_pid, 2, APPLIED)
   :: receive_message(_pid, 2, REJECTED)
+  :: receive_message(_pid, 3, APPLIED)
+  :: receive_message(_pid, 3, REJECTED)
   od
 }
 
@@ -92,7 +99,7 @@ active [MESSAGE_COUNT] proctype message() {
 active proctype operator() {
   do
 #ifdef MUTANT_ERASURE_DROPS_RECEIPTS
-  :: d_step { first_pending = 0; receipts[0] = NONE; receipts[1] = NONE; receipts[2] = NONE }
+  :: d_step { known_completed = 0; receipts[0] = NONE; receipts[1] = NONE; receipts[2] = NONE }
 #endif
 #ifdef MUTANT_ERASURE_DROPS_PENDING_MESSAGES
   :: pending = 0
@@ -109,7 +116,10 @@ active proctype operator() {
        assert((credited & ~debited) == 0 && (completed & ~credited) == 0 && (refunded & credited) == 0);
        assert(debited == (pending | completed | refunded));
 #ifdef REACH_COMPLETION_AND_REFUND_WITHOUT_RECEIPTS
-       assert(!(completed == 1 && refunded == 2 && first_pending == 2));
+       assert(!(completed == 1 && refunded == 2 && known_completed == 3));
+#endif
+#ifdef REACH_RECEIPT_DROPPED_AFTER_PENDING_MESSAGE
+       assert(!(known_completed == 2 && (pending & 1)));
 #endif
      }
   od

@@ -159,6 +159,8 @@ class MessageTest {
 
   @Test
   void boundsReceiptsWhileEarliestMessageIsPending() throws Exception {
+    // From level 4 on, the receiver drops the receipts after a pending message.
+    cluster.setFeatureLevel(3);
     blockKey(SENDER);
     String firstId = sendCredit(1);
     waitForError(firstId, "the sender is blocked");

@@ -89,13 +89,15 @@ public final class ApplicationRunner implements OperationRunner {
                     : handlerExecutors.get());
           });
     }
+    var receiverPermits = new ReceiverPermits(scheduler, settings.maxConcurrentDeliveries());
     dispatcher =
         new OutboxDispatcher(
             outboxes,
             new DeliveryBarrier(timeSource, settings.cluster()),
             scheduler,
             metrics,
-            lanes);
+            lanes,
+            receiverPermits);
     application.getCommands().forEach(command -> addCommand(commands, command));
     application.getCommands().forEach(commands::addAliases);
     application.getQueries().forEach(query -> addQuery(queries, query));
@@ -117,7 +119,7 @@ public final class ApplicationRunner implements OperationRunner {
             new TimerSelector(commands),
             timers,
             outboxes,
-            messages,
+            new MessageSender(outboxes, messages, dispatcher, receiverPermits),
             dispatcher);
   }
 

@@ -88,17 +88,28 @@ final class DueTable<T extends MessageLite> {
   /** The records share their payloads with the state, so they must not outlast the run. */
   <V> List<V> list(
       EntryOverlay overlay, NameRange range, int limit, BiFunction<String, T, V> converter) {
+    List<V> values = new ArrayList<>();
+    for (StateEntry entry : scanRecords(overlay, range, limit)) {
+      values.add(converter.apply(getId(entry), parseRecord(entry.value(), /* isAliased= */ true)));
+    }
+    return values;
+  }
+
+  List<String> listIds(EntryOverlay overlay, NameRange range, int limit) {
+    return scanRecords(overlay, range, limit).stream().map(this::getId).toList();
+  }
+
+  private List<StateEntry> scanRecords(EntryOverlay overlay, NameRange range, int limit) {
     String from = recordPrefix + StoredNames.checkBound(range.from());
     String to =
         range.to() == null
             ? StoredNames.getPrefixEnd(recordPrefix)
             : recordPrefix + StoredNames.checkBound(range.to());
-    List<V> values = new ArrayList<>();
-    for (StateEntry entry : overlay.scan(from, to, Direction.ASCENDING, limit)) {
-      String id = entry.name().substring(recordPrefix.length());
-      values.add(converter.apply(id, parseRecord(entry.value(), /* isAliased= */ true)));
-    }
-    return values;
+    return overlay.scan(from, to, Direction.ASCENDING, limit);
+  }
+
+  private String getId(StateEntry entry) {
+    return entry.name().substring(recordPrefix.length());
   }
 
   @Nullable Position findLatestDelayStart(EntryOverlay overlay) {

@@ -23,7 +23,7 @@ final class DueWorkRunner {
   private final TimerSelector selector;
   private final TimerRunner timers;
   private final OutboxTransitions outboxes;
-  private final MessageTransitions messages;
+  private final MessageSender messages;
   private final OutboxDispatcher dispatcher;
   private final StandbyBarrier standbyBarrier;
 
@@ -34,7 +34,7 @@ final class DueWorkRunner {
       TimerSelector selector,
       TimerRunner timers,
       OutboxTransitions outboxes,
-      MessageTransitions messages,
+      MessageSender messages,
       OutboxDispatcher dispatcher) {
     this.messages = messages;
     this.scheduler = scheduler;
@@ -81,13 +81,20 @@ final class DueWorkRunner {
         releaseCheckMillis = nowMillis + DeliveryBarrier.RECHECK_MILLIS;
         continue;
       }
-      if (dispatcher.requestGrant(key, entry)) {
+      if (entry.getOutbox().equals(MessageTable.OUTBOX_NAME)) {
+        Front granted = messages.requestGrant(transaction, front);
+        if (granted != null) {
+          Runnable afterSave =
+              messages.advanceMessage(transaction, state, granted, round, submitter);
+          // The receiver drops the receipts of the messages that an attempt calls completed.
+          return new Completed(
+              createSavedResponse(round, state),
+              afterSave,
+              /* needsRegionalSave= */ afterSave != null);
+        }
+      } else if (dispatcher.requestGrant(key, entry)) {
         Runnable afterSave = startAttempt(transaction, state, due.id(), entry, round, submitter);
-        // The receiver of a message drops the receipts of those that the attempt calls completed.
-        return new Completed(
-            createSavedResponse(round, state),
-            afterSave,
-            /* needsRegionalSave= */ entry.getOutbox().equals(MessageTable.OUTBOX_NAME));
+        return new Completed(createSavedResponse(round, state), afterSave);
       }
       awaitsPermit = true;
     }
@@ -138,23 +145,10 @@ final class DueWorkRunner {
       StoredOutboxEntry entry,
       long round,
       Submitter submitter) {
-    boolean isMessage = entry.getOutbox().equals(MessageTable.OUTBOX_NAME);
-    // Before the write, after which no read may miss a page.
-    long firstPendingSequence =
-        isMessage
-            ? MessageTable.findFirstPendingSequence(transaction, ScheduledItems.toLocalId(id))
-            : 0;
     OutboxTransitions.Attempt attempt = outboxes.startAttempt(transaction, id, entry, round);
     if (attempt == null) {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;
-    }
-    if (isMessage) {
-      Submitter ordered = new CausalFloor().orderWritesAfter(state.getChangeTime(), submitter);
-      return dispatcher.reserve(
-          attempt.withDirectHandler(
-              messages.createHandler(attempt.key(), firstPendingSequence, ordered)),
-          ordered);
     }
     if (attempt.binding().outbox().hasExternalReceiver()
         || cluster.clusterRecord().get().getStandbysCount() == 0) {

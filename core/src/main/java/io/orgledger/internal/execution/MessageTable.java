@@ -73,14 +73,6 @@ final class MessageTable {
     return hashKey(receiverKey) + HEX.toHexDigits(sequence);
   }
 
-  /** Returns the lowest sequence of a pending message to the receiver of the pending {@code id}. */
-  static long findFirstPendingSequence(StateReader view, String id) {
-    int prefixLength = 2 * KEY_HASH_BYTES;
-    String firstId =
-        listFirstPending(view, NameRange.ofPrefix(id.substring(0, prefixLength))).get(0).id();
-    return HexFormat.fromHexDigitsToLong(firstId, prefixLength, firstId.length());
-  }
-
   private static List<ScheduledItems.Item<StoredOutboxEntry>> listFirstPending(
       StateReader view, NameRange range) {
     return ScheduledItems.OUTBOX.listItems(view.entries, MESSAGES, range, 1);

@@ -19,19 +19,22 @@ import io.orgledger.internal.proto.MessageAttempt;
 import io.orgledger.internal.proto.MessageReceipt;
 import io.orgledger.internal.proto.MessageReceipts;
 import io.orgledger.internal.proto.StoredMessage;
+import io.orgledger.internal.store.FeatureLevel;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers messages as the entries of one internal outbox (safety rule 58). The receiver decides
  * each message once, and stores the outcome as a receipt, which answers every later attempt. It
- * drops a receipt once an attempt shows that the sender has completed that message.
+ * drops a receipt once an attempt shows that the sender has completed that message. The sender's
+ * {@link MessageWindow} bounds the others.
  */
 final class MessageTransitions {
   /** A message is never parked: its sender may have given up an amount. */
-  private static final Outbox.RetryPolicy RETRY_POLICY =
+  static final Outbox.RetryPolicy RETRY_POLICY =
       new Outbox.RetryPolicy(
           /* attemptTimeout= */ Duration.ofSeconds(5),
           /* initialBackoff= */ Duration.ofMillis(250),
@@ -39,9 +42,6 @@ final class MessageTransitions {
           /* maxAge= */ Duration.ofDays(36_500));
 
   private static final long SUBMIT_TIMEOUT_NANOS = SECONDS.toNanos(10);
-
-  /** Bounds the receipts of one sender while an early message of it stays pending. */
-  private static final int MAX_RECEIPT_COUNT = 1024;
 
   final Command<MessageAttempt, MessageReceipt> receiveCommand =
       Command.of(
@@ -83,15 +83,11 @@ final class MessageTransitions {
 
   /** Returns the handler of one attempt, which submits the message to its receiver. */
   OutboxTransitions.DirectHandler createHandler(
-      String senderKey, long firstPendingSequence, Submitter submitter) {
+      String senderKey, MessageAttempt header, Submitter submitter) {
     return (encodedMessage, onAnswer, onError) -> {
       StoredMessage message = outbox.messageCodec().decode(encodedMessage.toByteArray());
       MessageAttempt attempt =
-          MessageAttempt.newBuilder()
-              .setSenderKey(senderKey)
-              .setFirstPendingSequence(firstPendingSequence)
-              .setMessage(message)
-              .build();
+          header.toBuilder().setSenderKey(senderKey).setMessage(message).build();
       RandomGenerator random = scheduler.getRandom();
       var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
       submitter.submit(
@@ -130,22 +126,23 @@ final class MessageTransitions {
     if (stored != null && stored.getMessageHash() == receipt.getMessageHash()) {
       return stored;
     }
-    if (stored != null || sequence < receipts.getFirstPendingSequence()) {
+    CompletedSequences completed = CompletedSequences.of(receipts);
+    if (stored != null || completed.contains(sequence)) {
       // Only a sender that has lost writes, as by a restore of it alone, still waits for this.
       throw new RejectedException(
           ErrorCodes.MESSAGE_CONFLICT,
           "the receiver has had another or a later state of the sender's message " + sequence);
     }
-    long firstSequence =
-        Math.max(receipts.getFirstPendingSequence(), attempt.getFirstPendingSequence());
-    MessageReceipts.Builder next =
-        MessageReceipts.newBuilder().setFirstPendingSequence(firstSequence);
-    receipts.getReceiptsList().stream()
-        .filter(kept -> kept.getSequence() >= firstSequence)
-        .forEach(next::addReceipts);
-    if (next.getReceiptsCount() >= MAX_RECEIPT_COUNT && sequence > firstSequence) {
+    // A holder of release 0.3.0 would ignore the gaps, and apply their messages again.
+    boolean storesGaps = transaction.getFeatureLevel() >= FeatureLevel.LEVEL_4.getNumber();
+    completed = completed.merge(CompletedSequences.of(attempt, storesGaps));
+    MessageReceipts.Builder next = completed.dropReceipts(receipts);
+    // Never true once the gaps are stored, since an attempt is in its sender's window.
+    if (next.getReceiptsCount() >= MessageWindow.SIZE
+        && sequence - completed.getEndSequence() >= MessageWindow.SIZE) {
       throw new RejectedException(
-          ErrorCodes.UNAVAILABLE, "the sender must first complete its message " + firstSequence);
+          ErrorCodes.UNAVAILABLE,
+          "the sender must first complete its message " + completed.firstPending());
     }
     String rejectionCode = runCommand(transaction, findBinding(transaction, message), message);
     if (rejectionCode != null) {
@@ -219,16 +216,27 @@ final class MessageTransitions {
   /** Also makes the rest of this run count as the message's command in the quarantine. */
   private MessageBinding<?> findBinding(Transaction transaction, StoredMessage message) {
     interceptor.checkNotQuarantined(transaction.getKey(), message.getCommand());
-    interceptor.guard().setOperation(message.getCommand());
+    MessageBinding<?> binding = findBinding(message, command -> List.of(command.getName()));
+    binding = binding != null ? binding : findBinding(message, Command::getAliases);
+    if (binding == null) {
+      throw new RejectedException(
+          ErrorCodes.UNSUPPORTED_COMMAND,
+          OperationTable.describeUnsupported(message.getCommand(), message.getCommandVersion()));
+    }
+    interceptor.checkNotQuarantined(transaction.getKey(), binding.command().getName());
+    interceptor.checkNotQuarantined(transaction.getKey(), binding.command().getAliases());
+    interceptor.guard().setOperation(binding.command().getName());
+    return binding;
+  }
+
+  private @Nullable MessageBinding<?> findBinding(
+      StoredMessage message, Function<Command<?, ?>, List<String>> nameLister) {
     for (MessageBinding<?> binding : bindings) {
-      Command<?, ?> command = binding.command();
-      if (command.getVersion() == message.getCommandVersion()
-          && command.getName().equals(message.getCommand())) {
+      if (binding.command().getVersion() == message.getCommandVersion()
+          && nameLister.apply(binding.command()).contains(message.getCommand())) {
         return binding;
       }
     }
-    throw new RejectedException(
-        ErrorCodes.UNSUPPORTED_COMMAND,
-        OperationTable.describeUnsupported(message.getCommand(), message.getCommandVersion()));
+    return null;
   }
 }

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -70,7 +71,12 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   private final Scheduler scheduler;
   private final @Nullable Tracer tracer;
   private final Map<String, Lane> lanesByOutbox;
-  private final Queue<Lane> laneRotation;
+  private final ReceiverPermits receiverPermits;
+
+  /** Each returns a waiting key that can proceed, or null. They take turns. */
+  private final Queue<Function<Predicate<String>, @Nullable String>> grantRotation =
+      new ArrayDeque<>();
+
   private final Metrics.Counter attemptCount;
   private final Metrics.Counter failureCount;
   private final Metrics.Counter completionCount;
@@ -92,13 +98,16 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       DeliveryBarrier barrier,
       Scheduler scheduler,
       Metrics metrics,
-      Map<String, Lane> lanesByOutbox) {
+      Map<String, Lane> lanesByOutbox,
+      ReceiverPermits receiverPermits) {
     this.transitions = transitions;
     this.barrier = barrier;
     this.scheduler = scheduler;
     tracer = metrics.findTracer();
     this.lanesByOutbox = lanesByOutbox;
-    laneRotation = new ArrayDeque<>(lanesByOutbox.values());
+    this.receiverPermits = receiverPermits;
+    lanesByOutbox.values().forEach(lane -> grantRotation.add(lane.permits::grantNext));
+    grantRotation.add(receiverPermits::pollSender);
     attemptCount = metrics.getCounter("outbox_attempts_total");
     failureCount = metrics.getCounter("outbox_failures_total");
     completionCount = metrics.getCounter("outbox_completions_total");
@@ -131,10 +140,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
   @Override
   public @Nullable String grantPermit(Predicate<String> isWaiting) {
     String key = null;
-    for (int count = 0; key == null && count < laneRotation.size(); count++) {
-      Lane lane = laneRotation.remove();
-      laneRotation.add(lane);
-      key = lane.permits.grantNext(isWaiting);
+    for (int count = 0; key == null && count < grantRotation.size(); count++) {
+      var source = grantRotation.remove();
+      grantRotation.add(source);
+      key = source.apply(isWaiting);
     }
     return key;
   }
@@ -187,6 +196,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private final Submitter submitter;
     private final Lane lane;
     private final Runnable permitRelease;
+    private final ReceiverPermits.@Nullable Permit receiverPermit;
     private final Duration timeout;
     private Scheduler.Cancellable timeoutTimer;
     private long writeNanos = scheduler.getNanos();
@@ -209,6 +219,10 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       this.submitter = submitter;
       this.lane = lane;
       permitRelease = lane.permits.takePermit(attempt.key());
+      receiverPermit =
+          attempt.entry().getOutbox().equals(MessageTable.OUTBOX_NAME)
+              ? receiverPermits.takePermit(MessageWindow.getReceiverId(attempt.id()))
+              : null;
       timeout = attempt.binding().outbox().retryPolicy().attemptTimeout();
       timeoutTimer = scheduler.schedule(timeout.toNanos(), this::expire);
     }
@@ -259,10 +273,19 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     }
 
     private void expire() {
+      if (started) {
+        recordAttempt(/* hasFailed= */ true);
+      }
       release();
       if (started) {
-        lane.permits.recordAttempt(attempt.key(), /* hasFailed= */ true);
         reportError("no answer within " + timeout.toMillis() + " ms");
+      }
+    }
+
+    private void recordAttempt(boolean hasFailed) {
+      lane.permits.recordAttempt(attempt.key(), hasFailed);
+      if (receiverPermit != null) {
+        receiverPermit.recordAttempt(hasFailed);
       }
     }
 
@@ -352,7 +375,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
     private void finish(@Nullable ByteString answer, String error) {
       boolean expired = released;
-      lane.permits.recordAttempt(attempt.key(), /* hasFailed= */ answer == null);
+      recordAttempt(/* hasFailed= */ answer == null);
       release();
       if (answer != null) {
         // An answer after the timeout is as good as any other.
@@ -375,6 +398,9 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
         released = true;
         attempts.remove(this);
         permitRelease.run();
+        if (receiverPermit != null) {
+          receiverPermit.release();
+        }
         timeoutTimer.cancel();
       }
     }

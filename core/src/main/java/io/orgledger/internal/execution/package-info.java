@@ -6,7 +6,7 @@
  *   <li>Runners. {@code ApplicationRunner} implements {@code OperationRunner} with a {@code
  *       RequestRunner} and a {@code DueWorkRunner}. The latter selects between {@code TimerRunner}
  *       and {@code OutboxTransitions}, whose attempts {@code OutboxDispatcher} delivers within
- *       {@code DeliveryPermits}.
+ *       {@code DeliveryPermits}. {@code MessageSender} also bounds those of messages.
  *   <li>Operations. {@code OperationTable} finds a {@code MonitoredOperation}, which contains the
  *       application's code, and {@code Writes} applies its changes to the state.
  *   <li>What that code sees: {@code StateReader}, {@code StateTransaction}, and {@code

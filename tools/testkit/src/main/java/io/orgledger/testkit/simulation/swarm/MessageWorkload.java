@@ -8,6 +8,7 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Entry;
 import io.orgledger.api.NameRange;
+import io.orgledger.api.Namespace;
 import io.orgledger.api.PastPoint;
 import io.orgledger.api.Query;
 import io.orgledger.api.RejectedException;
@@ -51,6 +52,8 @@ final class MessageWorkload {
   private static final String REFUND_PREFIX = "refund/";
   private static final String MESSAGE_PREFIX = "message/";
   private static final String PENDING_PREFIX = "pending/";
+  private static final Namespace MESSAGE_TABLE = new Namespace("orgledger.messages");
+  private static final String SEQUENCE = "n";
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** The input is the transfer's number, which is also its amount and selects its receiver. */
@@ -113,6 +116,10 @@ final class MessageWorkload {
   }
 
   private static long applyDebit(Transaction transaction, long number) {
+    if (number % 3 == 0) {
+      // As after 1,024 messages to other keys, so that attempts list the pending sequences.
+      transaction.runInNamespace(MESSAGE_TABLE, () -> transaction.add(SEQUENCE, 1024));
+    }
     String id = transaction.send(KEYS.get((int) (number % KEYS.size())), CREDIT, number);
     transaction.put(MESSAGE_PREFIX + number, Codec.STRING, id);
     transaction.add(DEBIT_PREFIX + number, 1);

@@ -12,22 +12,26 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Messages that wait behind other messages, or that meet a wrong clock or a renamed command. */
 @Tag("slow")
@@ -62,9 +66,10 @@ class MessageBacklogScenarioTest {
 
   private SimulatedReplica holder = startReplica(credit);
 
-  @Test
-  @ExpectedFailure(message = BALANCE)
-  void deliversBacklogAfterReceiverHasRefusedCredits() {
+  @ParameterizedTest
+  @EnumSource(names = {"LEVEL_3", "LEVEL_4"})
+  void deliversBacklogAfterReceiverHasRefusedCredits(FeatureLevel level) {
+    world.getFeatureLevels().setLevel(level);
     creditCheck =
         transaction -> {
           throw new RejectedException(ErrorCodes.UNAVAILABLE, "the receiver refuses credits");
@@ -88,7 +93,6 @@ class MessageBacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = BALANCE)
   void deliversLaterMessagesWhileOneCompletionFails() {
     failingAmount = 0;
     saveAction(SENDER, transaction -> transaction.send(RECEIVER, credit, 0L));
@@ -101,7 +105,108 @@ class MessageBacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = BALANCE)
+  void deliversLaterMessagesWhileHundredsOfCompletionsFail() {
+    failingAmount = 0;
+    sendMessages(RECEIVER, 0, 500);
+    world.runFor(Duration.ofMinutes(1));
+
+    sendCredits(3000);
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(readBalance()).as(BALANCE).isEqualTo(3000);
+  }
+
+  @Test
+  void deliversLaterMessagesWhileOneCommandIsUnregistered() {
+    saveAction(SENDER, transaction -> transaction.send(RECEIVER, createCredit("other"), 5000L));
+    sendCredits(3000);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(readBalance()).as(BALANCE).isEqualTo(3000);
+
+    holder.getProcess().crash();
+    holder = startReplica(credit.withAlias("other"));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(readBalance()).as(BALANCE).isEqualTo(8000);
+  }
+
+  @Test
+  void deliversMessagesBeyondWindowOnceItsCompletionsSucceed() {
+    failingAmount = 0;
+    sendMessages(RECEIVER, 0, 1024);
+    sendCredits(2000);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(readBalance()).as("the balance while the window is full").isZero();
+
+    failingAmount = -1;
+    world.runFor(Duration.ofSeconds(75));
+
+    assertThat(readBalance()).as(BALANCE).isEqualTo(2000);
+  }
+
+  @Test
+  void deliversBacklogOfFeatureLevel3AfterRise() {
+    world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
+    failingAmount = 0;
+    sendMessages(RECEIVER, 0, 1);
+    sendCredits(3000);
+    world.runFor(Duration.ofMinutes(1));
+    assertThat(readBalance()).as("the balance without gaps").isEqualTo(1023);
+
+    world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_4);
+    world.runFor(Duration.ofSeconds(75));
+
+    assertThat(readBalance()).as(BALANCE).isEqualTo(3000);
+  }
+
+  @Test
+  void deliversBacklogSoonAfterCrash() {
+    sendCredits(4000);
+    world.runFor(Duration.ofMillis(500));
+
+    holder.getProcess().crash();
+    holder = startReplica(credit);
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(readBalance()).as(BALANCE).isEqualTo(4000);
+  }
+
+  @Test
+  void deliversMessageBehindItsSendersBacklogForStalledReceivers() {
+    List<String> stalledKeys = List.of("stalled-0", "stalled-1", "stalled-2");
+    Set<String> failingNames = new HashSet<>();
+    stalledKeys.forEach(key -> failingNames.add(ObjectNames.getHeadName(key)));
+    scenario.store.addRule(
+        request -> failingNames.contains(request.name()), StoreFault.TIME_OUT, Duration.ZERO);
+    stalledKeys.forEach(key -> sendMessages(key, 1, 600));
+    world.runFor(Duration.ofSeconds(15));
+
+    for (int count = 1; count <= 20; count++) {
+      sendCredits(1);
+      world.runFor(Duration.ofSeconds(3));
+      assertThat(readBalance()).as(BALANCE).isEqualTo(count);
+    }
+
+    failingNames.clear();
+    world.runFor(Duration.ofSeconds(50));
+    assertThat(stalledKeys).map(this::readBalance).containsOnly(600L);
+  }
+
+  @Test
+  void deliversGroupsOfMessagesToManyReceiversConcurrently() {
+    List<String> receiverKeys = IntStream.range(0, 100).mapToObj(index -> "key-" + index).toList();
+    saveAction(
+        SENDER,
+        transaction ->
+            receiverKeys.forEach(
+                key -> IntStream.range(0, 20).forEach(index -> transaction.send(key, credit, 1L))));
+    world.runFor(Duration.ofSeconds(5));
+
+    saveAction(SENDER, transaction -> transaction.setPaused(true));
+    assertThat(receiverKeys).map(this::readBalance).containsOnly(20L);
+  }
+
+  @Test
   void deliversMessageOfRenamedCommand() {
     saveAction(SENDER, transaction -> transaction.setPaused(true));
     sendCredits(1);
@@ -116,7 +221,6 @@ class MessageBacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = BALANCE)
   void deliversMessageWhileAnotherReceiverIsStalled() {
     String stalledKey = "stalled";
     scenario.store.addRule(
@@ -187,10 +291,15 @@ class MessageBacklogScenarioTest {
   }
 
   private void sendCredits(int count) {
+    sendMessages(RECEIVER, 1, count);
+  }
+
+  private void sendMessages(String receiverKey, long amount, int count) {
     saveAction(
         SENDER,
         transaction ->
-            IntStream.range(0, count).forEach(index -> transaction.send(RECEIVER, credit, 1L)));
+            IntStream.range(0, count)
+                .forEach(index -> transaction.send(receiverKey, credit, amount)));
   }
 
   private void saveAction(String key, Consumer<Transaction> action) {
@@ -210,7 +319,11 @@ class MessageBacklogScenarioTest {
   }
 
   private long readBalance() {
-    Call call = submitRequest(Messages.encodeQuery(RECEIVER, GET_BALANCE, Empty.INSTANCE));
+    return readBalance(RECEIVER);
+  }
+
+  private long readBalance(String key) {
+    Call call = submitRequest(Messages.encodeQuery(key, GET_BALANCE, Empty.INSTANCE));
     return Messages.decodeQueryResult(scenario.waitForResponse(call).getResponse(), Codec.LONG)
         .requireValue();
   }

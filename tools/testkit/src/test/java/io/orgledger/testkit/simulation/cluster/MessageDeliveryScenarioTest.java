@@ -18,6 +18,7 @@ import io.orgledger.testkit.audit.ArchiveAudit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,27 @@ class MessageDeliveryScenarioTest {
           Codec.LONG,
           Codec.STRING,
           (transaction, amount) -> transaction.send(RECEIVER, ADD, amount));
+  private static final Command<Long, String> SEND_UNREGISTERED =
+      Command.of(
+          "send-unregistered",
+          1,
+          Codec.LONG,
+          Codec.STRING,
+          (transaction, amount) ->
+              transaction.send(
+                  RECEIVER,
+                  Command.of("unregistered", 1, Codec.LONG, Codec.LONG, ADD::execute),
+                  amount));
+  private static final Command<Long, Long> SEND_MANY =
+      Command.of(
+          "send-many",
+          1,
+          Codec.LONG,
+          Codec.LONG,
+          (transaction, count) -> {
+            LongStream.range(0, count).forEach(index -> transaction.send(RECEIVER, ADD, 1L));
+            return count;
+          });
   private static final Query<Empty, Long> BALANCE =
       Query.of("balance", 1, Codec.EMPTY, Codec.LONG, (view, none) -> view.getLong("balance"));
 
@@ -57,6 +79,8 @@ class MessageDeliveryScenarioTest {
         Application.newBuilder()
             .addCommand(ADD)
             .addCommand(SEND)
+            .addCommand(SEND_UNREGISTERED)
+            .addCommand(SEND_MANY)
             .addQuery(BALANCE)
             .addMessage(
                 ADD,
@@ -70,17 +94,7 @@ class MessageDeliveryScenarioTest {
 
   @Test
   void ignoresDelayedAttemptAfterItsReceiptIsDropped() {
-    List<Request> attempts = new ArrayList<>();
-    scenario
-        .world
-        .getNetwork()
-        .setDropFilter(
-            (source, target, message) -> {
-              message.getOwnership().getForwardsList().stream()
-                  .map(Forward::getRequest)
-                  .forEach(attempts::add);
-              return false;
-            });
+    List<Request> attempts = recordForwards();
     transferAmount(1);
     transferAmount(10);
 
@@ -88,6 +102,25 @@ class MessageDeliveryScenarioTest {
 
     assertThat(attempts.get(0).getOperation()).isEqualTo("orgledger.message.receive");
     assertThat(readBalance(RECEIVER)).as("rule 58: the receiver's balance").isEqualTo(11);
+    assertThat(response.getErrorCode()).isEqualTo("message_conflict");
+  }
+
+  @Test
+  void ignoresDelayedAttemptAfterItsReceiptIsDroppedBehindPendingMessage() {
+    submitWrite(SENDER, SEND_UNREGISTERED, 5);
+    List<Request> attempts = recordForwards();
+    transferAmount(1);
+    Request delayed =
+        attempts.stream()
+            .filter(attempt -> !attempt.getInput().toStringUtf8().contains("unregistered"))
+            .findFirst()
+            .orElseThrow();
+    submitWrite(SENDER, SEND_MANY, 1100);
+    scenario.world.runFor(Duration.ofSeconds(10));
+
+    Response response = submitRequest(delayed.toBuilder().setIdHigh(1).build());
+
+    assertThat(readBalance(RECEIVER)).as("rule 58: the receiver's balance").isEqualTo(1101);
     assertThat(response.getErrorCode()).isEqualTo("message_conflict");
   }
 
@@ -128,6 +161,21 @@ class MessageDeliveryScenarioTest {
 
     assertThat(receiverHolder.holdsKey(RECEIVER)).as("the receiver is woken").isTrue();
     assertThat(List.of(readBalance(SENDER), readBalance(RECEIVER))).containsExactly(-5L, 5L);
+  }
+
+  private List<Request> recordForwards() {
+    List<Request> attempts = new ArrayList<>();
+    scenario
+        .world
+        .getNetwork()
+        .setDropFilter(
+            (source, target, message) -> {
+              message.getOwnership().getForwardsList().stream()
+                  .map(Forward::getRequest)
+                  .forEach(attempts::add);
+              return false;
+            });
+    return attempts;
   }
 
   private void transferAmount(long amount) {
