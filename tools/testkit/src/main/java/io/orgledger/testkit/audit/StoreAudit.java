@@ -17,6 +17,7 @@ import io.orgledger.internal.proto.SegmentPart;
 import io.orgledger.internal.proto.Slot;
 import io.orgledger.internal.proto.StreamBatch;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectNames;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class StoreAudit {
   private final Map<String, AuditedKey> keys = new HashMap<>();
   private final Map<Long, LogContents> logs = new TreeMap<>();
   private final ArchiveAudit history;
+  private final EarlyEndAudit earlyEnds;
   private final StreamAudit streams = new StreamAudit();
   private final QuorumAudit quorum = new QuorumAudit();
   private final ZonalDependencyAudit dependencies = new ZonalDependencyAudit();
@@ -95,9 +98,11 @@ public final class StoreAudit {
    * @param observesOffers whether {@link #auditOffer} gets every offer. Otherwise only the next
    *     round's head shows an early end, and a write after that end is found once that round starts
    */
-  public StoreAudit(Map<String, Found> objects, boolean observesOffers) {
+  public StoreAudit(
+      Map<String, Found> objects, Supplier<FeatureLevel> featureLevel, boolean observesOffers) {
     this.observesOffers = observesOffers;
     this.objects = objects;
+    earlyEnds = new EarlyEndAudit(featureLevel);
     history = new ArchiveAudit(objects, this::getSavedVersion, dependencies);
   }
 
@@ -278,7 +283,7 @@ public final class StoreAudit {
     }
   }
 
-  private static void auditEarlyEnd(AuditedKey audited, long lastVersion) {
+  private void auditEarlyEnd(AuditedKey audited, long lastVersion) {
     check(
         audited.highestAcquiredRound == audited.head.getRound()
             && lastVersion <= audited.savedVersion,
@@ -288,6 +293,9 @@ public final class StoreAudit {
         lastVersion,
         audited.highestAcquiredRound,
         audited.savedVersion);
+    if (!audited.released) {
+      earlyEnds.auditEnd(audited.head, getLog(audited.head.getLogId()));
+    }
     audited.released = true;
   }
 
@@ -426,8 +434,11 @@ public final class StoreAudit {
 
   /** The first record of the round of {@code reserved} starts that round. */
   private void auditReservedAcquire(AuditedKey audited, Head reserved) {
+    if (!observesOffers) {
+      auditEarlyEnd(audited, audited.savedVersion);
+    }
     check(
-        audited.released || !observesOffers,
+        audited.released,
         "rule 34: key=%s: the reserved round %d starts before the release of the round before",
         reserved.getKey(),
         reserved.getRound());
@@ -605,6 +616,7 @@ public final class StoreAudit {
       }
       auditRetention(log, key, /* previousRound= */ changed.getValue());
     }
+    earlyEnds.auditReleases(logId, log);
   }
 
   private void auditRetention(LogContents log, String key, long previousRound) {

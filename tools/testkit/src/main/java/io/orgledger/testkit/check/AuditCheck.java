@@ -4,6 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.emulator.storage.AuditRecord;
+import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.testkit.audit.ArchiveAudit;
@@ -30,10 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AuditCheck {
   /** The objects whose bodies the trail must have, for {@code store --audit-bodies}. */
-  public static final String BODY_PATTERN = ".*(heads|logs|changes|history)/.*";
+  public static final String BODY_PATTERN = ".*((heads|logs|changes|history)/.*|cluster)";
 
   private final Map<String, Found> logObjects = new HashMap<>();
-  private final StoreAudit audit = new StoreAudit(logObjects, /* observesOffers= */ false);
+  private FeatureLevel featureLevel = FeatureLevel.LEVEL_2;
+  private final StoreAudit audit =
+      new StoreAudit(logObjects, () -> featureLevel, /* observesOffers= */ false);
   private final String prefix;
   private final Findings findings;
   private boolean hasFailed;
@@ -85,12 +91,26 @@ public final class AuditCheck {
     if (record.isDelete()) {
       audit.auditDeletion(record.client(), name);
       logObjects.remove(name);
+    } else if (name.equals(ObjectNames.CLUSTER)) {
+      featureLevel = decodeFeatureLevel(toObject(record));
     } else if (name.startsWith(ObjectNames.CREATION_MARKER_PREFIX)) {
       audit.auditPut(name, null, new Found(ByteString.EMPTY, requireNonNull(record.etag())));
     } else if (isLogObject || name.startsWith(ObjectNames.HEAD_PREFIX)) {
       findings.addChecked(Property.STORE_ORDER, 1);
       Found current = toObject(record);
       audit.auditPut(name, isLogObject ? logObjects.put(name, current) : null, current);
+    }
+  }
+
+  private static FeatureLevel decodeFeatureLevel(Found cluster) {
+    try {
+      int number =
+          ObjectFormat.CLUSTER
+              .decode(ObjectNames.CLUSTER, cluster.body(), ClusterRecord.parser())
+              .getFeatureLevel();
+      return FeatureLevel.of(Math.max(number, FeatureLevel.LEVEL_2.getNumber()));
+    } catch (CorruptObjectException e) {
+      throw new Violation("a put wrote a damaged cluster record: " + e.getMessage());
     }
   }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.emulator.storage.AuditRecord;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.Head;
+import io.orgledger.internal.proto.Listing;
 import io.orgledger.internal.proto.LogRecord;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.RecordBatch;
@@ -16,6 +18,8 @@ import io.orgledger.testkit.history.proto.Attempt;
 import io.orgledger.testkit.load.KeySpace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditCheckTest {
   private static final String KEY = KeySpace.getKey(0);
@@ -88,6 +92,54 @@ class AuditCheckTest {
     assertViolation("landed at round 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsEarlyEndWhoseReleaseFollows(boolean isReserved) {
+    endRoundEarly(4, isReserved);
+    commitRecord(firstLog, createRecord(1, 1, 1).setListing(Listing.LISTING_RELEASED));
+    commitEmptyBatches(firstLog);
+    assertThat(findings.getExamples(Property.STORE_ORDER)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsEarlyEndWithoutRelease(boolean isReserved) {
+    endRoundEarly(4, isReserved);
+    commitEmptyBatches(firstLog);
+    assertViolation("has no release");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsEarlyEndBelowLevel4(boolean isReserved) {
+    endRoundEarly(3, isReserved);
+    assertViolation("ends before its release at feature level 3");
+  }
+
+  @Test
+  void detectsReservedRoundThatOmitsSavedWrite() {
+    putFeatureLevel(4);
+    putHead(createHead(2, secondLog, 0).setPredecessorLogId(1));
+    commitRecord(secondLog, createRecord(2, 0, 0));
+    assertViolation("reach version 0, but version 1 is saved");
+  }
+
+  private void endRoundEarly(int featureLevel, boolean isReserved) {
+    putFeatureLevel(featureLevel);
+    Head.Builder head = createHead(2, secondLog, 1);
+    putHead(isReserved ? head.setPredecessorLogId(1) : head.setPrecedesRelease(true));
+    commitWrite(secondLog, 2, 2);
+  }
+
+  private void putFeatureLevel(int level) {
+    var cluster = ClusterRecord.newBuilder().setFeatureLevel(level).build();
+    putObject(ObjectNames.CLUSTER, ObjectFormat.CLUSTER.encode(cluster));
+  }
+
+  private void commitEmptyBatches(Root.Builder log) {
+    putRoot(log.setSequence(log.getSequence() + 1).setLastBatch(log.getLastBatch() + 100));
+  }
+
   private void takeOverAndWrite() {
     putRoot(firstLog.setState(LogState.LOG_STATE_SEALED));
     putHead(2, secondLog, 1);
@@ -95,14 +147,29 @@ class AuditCheckTest {
   }
 
   private void putHead(long round, Root.Builder log, long baseVersion) {
+    putHead(createHead(round, log, baseVersion));
+  }
+
+  private static Head.Builder createHead(long round, Root.Builder log, long baseVersion) {
     Head.Builder head = Head.newBuilder().setKey(KEY).setRound(round).setLogId(log.getLogId());
     head.getSnapshotBuilder().getBufferBuilder().setLastVersion(baseVersion);
+    return head;
+  }
+
+  private void putHead(Head.Builder head) {
     putObject(ObjectNames.getHeadName(KEY), ObjectFormat.HEAD.encode(head.build()));
   }
 
   private void commitWrite(Root.Builder log, long round, long version) {
-    var delta = Delta.newBuilder().setAfterVersion(version - 1).setLastVersion(version);
-    var record = LogRecord.newBuilder().setKey(KEY).setRound(round).setDelta(delta);
+    commitRecord(log, createRecord(round, version - 1, version));
+  }
+
+  private static LogRecord.Builder createRecord(long round, long afterVersion, long lastVersion) {
+    var delta = Delta.newBuilder().setAfterVersion(afterVersion).setLastVersion(lastVersion);
+    return LogRecord.newBuilder().setKey(KEY).setRound(round).setDelta(delta);
+  }
+
+  private void commitRecord(Root.Builder log, LogRecord.Builder record) {
     ByteString batch = RecordBatch.newBuilder().addRecords(record).build().toByteString();
     putRoot(log.setSequence(log.getSequence() + 1).addBatches(batch));
   }

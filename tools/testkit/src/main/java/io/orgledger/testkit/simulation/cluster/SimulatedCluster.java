@@ -84,7 +84,11 @@ public final class SimulatedCluster {
   public SimulatedCluster(SimulatedWorld world, ClusterSettings settings) {
     this.world = world;
     this.settings = settings;
-    audit = new StoreAudit(world.getStore().getObjects(), /* observesOffers= */ true);
+    audit =
+        new StoreAudit(
+            world.getStore().getObjects(),
+            world.getFeatureLevels()::getLevel,
+            /* observesOffers= */ true);
     world
         .getNetwork()
         .addSendObserver(
