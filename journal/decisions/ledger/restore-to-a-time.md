@@ -65,10 +65,18 @@ A late event of a kept invoice [stays out of a removed one](../../bugs/fixed/led
 | Move its claim as in an edit back | Covers `run_at`, but new dates move no run, and the job may be absent |
 | An uncertain claim on the next run | That run may precede the edit. A repeated edit adds the invoice's own run again, which needs the claim too |
 | One confirmation for each such invoice | After a second restore, a run that needs none can use it up |
-| Confirm each run that had no invoice, up to the first one after the restore | Chosen. A wrong edit from hourly to monthly then needs many confirmations |
+| Confirm each run that a kept invoice may replace, up to the first one after the restore | Built, and widened three times. Testers found [eleven double charges](../../bugs/fixed/ledger/restore-misses-replaced-run.md), and a cancelled job that was paid for a quarter still charged its second run |
+| The same for every changed job, whatever invoices exist | Covers a pending replacement, but not the second run |
+| A `PUT` outside the pause confirms the job | A tool that puts all jobs periodically would confirm it |
+| No run of a changed job takes effect until a caller confirms that run or the job | Chosen |
 
-A run whose invoice the restore has removed needs one too: the first version exempted it, although a kept invoice can replace it. A webhook is parked under the same condition, but without a kept invoice,
-since nothing shows what another job has sent. A job that an earlier restore has removed counts as cancelled, and no restore lowers a record. The same record makes `RepeatedEdits` apply, as after an import: a due run that a repeated edit lacks needs confirmation.
+A job is *changed* if the restore undoes a caller's write that determines its runs: a creation, an edit, a cancellation, or the creation or void of an invoice that names one of its runs and is removed.
+Compare the organization with itself just before the restore. An unchanged job has the same schedule, action and claims, so it repeats only runs whose uncharged invoices were removed, and has the same later runs.
+A changed job charges nothing by itself. The mark is an empty entry that only `retry?confirm_not_charged=true` removes, so the argument holds for any sequence of restores and repeated writes.
+
+The rule reads no other invoice or job, has no end time, and covers `event` jobs. To tell a run's own invoice from a caller's, the invoice records its issuer; one from below level 4 counts as a caller's.
+The cost is one request for each changed job, also if all its edits are repeated. Before, it was one invoice for each due run. `ReplacedJobTwinTest` checks the rule.
+My first version also dropped `RepeatedEdits` for these jobs. `RestoreTwinTest` showed that a one-time job whose two edits were repeated late then billed three runs once it was confirmed, so a due run that a repeated edit lacks still needs its own confirmation.
 
 `RestoreTwinTest` compares restored organizations with twins that had no restore. Without these changes, 63 of its 90 pairs with a caller's invoices differed, and 10 of 90 with jobs. With them, 1,500 other seeds with a caller's invoices passed. One of 700 with jobs
 differed, because an edit before the first run had added a period to the twin, as specified; the test now moves only jobs that have run.

@@ -12,7 +12,7 @@
 | The cancellation had the update time of the creation | That time alone showed a change | The status and the definition are compared too |
 
 A second tester broke the first version three times. A removed invoice of 0 for a later run now extends the record to that run. One without usage differs from a job with usage. An earlier invoice counts also if its id names another job's run.
-[One case is open](../../open/revived-job-beside-pending-replacement.md).
+[One rule](revived-job-beside-pending-replacement.md) has since replaced all of these.
 
 The error also truncated a long id of the invoice that it asked for.
 

@@ -29,7 +29,7 @@ An invoice run whose period one of those schedules lacks fails with `confirmatio
 | Fail every run that was due at a restore | Stops all jobs after each restore, although their ids repeat |
 | Let `retry` confirm the run | Scripts that retry failed jobs would confirm it |
 
-**Limits.** A `webhook` job has no invoice that could claim its run. Its due run is sent under its old period, since by the argument above the only alternative is to omit a webhook that may never have been sent.
+**Limits.** A `webhook` job has no invoice that could claim its run. Its due run was sent under its old period; it is now parked, so that an operator sends or deletes it (`JobUndoTest.parksDueWebhookWhosePeriodIsMissingInRepeatedEdit`).
 An edit that the operator does not repeat is one of the writes that a restore loses.
 
 **Tests.** `JobUndoTest.billsNoDueRunWhosePeriodIsMissingInRepeatedEdit`, and `repeatsWebhookIds…`.

@@ -43,6 +43,7 @@ public final class Ledger {
         .addCommand(Jobs.PUT)
         .addCommand(Jobs.CANCEL)
         .addCommand(Jobs.RETRY)
+        .addCommand(Jobs.RETRY_CONFIRMED)
         .addCommand(Jobs.FIRE)
         .addQuery(Jobs.GET)
         .addQuery(Jobs.LIST)

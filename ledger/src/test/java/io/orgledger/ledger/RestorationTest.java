@@ -549,7 +549,8 @@ class RestorationTest {
     cluster.advanceClock(Duration.ofDays(1));
     waitUntil(() -> readSetupJob().getFailureCount() + readSetupJob().getRunCount() > 0);
 
-    assertThat(readSetupJob().getLastError()).contains("confirmation_required", "invoice number 1");
+    assertThat(readSetupJob().getLastError())
+        .contains("confirmation_required", "a restore has changed");
     assertThat(listInvoices()).hasSize(1);
   }
 

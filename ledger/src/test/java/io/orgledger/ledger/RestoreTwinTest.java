@@ -421,6 +421,11 @@ class RestoreTwinTest {
           twins.submitWrite(write);
         }
       }
+      // Moved runs keep their periods, and a one-time run is unbilled unless its invoice is kept.
+      if (editKind == EditKind.MOVE
+          || (editKind == EditKind.ONE_TIME && listBilledPeriods(twins.restoredOrg).isEmpty())) {
+        twins.runCommand(twins.restoredOrg, Jobs.RETRY_CONFIRMED, "billing");
+      }
       twins.runCommand(twins.restoredOrg, Organizations.RESUME, Empty.INSTANCE);
       finishDueRuns();
     }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Transaction;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.Job;
@@ -88,14 +88,58 @@ class RevivedRunTest extends PastReadFixture {
   }
 
   @Test
-  void billsRunWithoutOtherInvoiceSinceItsJobWasCreated() {
-    payFeeInvoice("earlier", FEE);
-    long version = putJob(createJob(FEE));
+  void billsAllRunsOnceJobIsConfirmed() {
+    long version = putJob(createJob(FEE).setCron("0 0 * * *").setTimezone("UTC"));
+    saveCommand(ORG, Jobs.CANCEL, jobId);
+    restoreVersion(version);
+    assertThat(readJob().getLastError()).contains("confirm_not_charged=true");
+    assertRunNeedsConfirmation();
+
+    saveCommand(ORG, Jobs.RETRY_CONFIRMED, jobId);
+
+    waitUntil(() -> readJob().getRunCount() >= 3);
+    assertThat(readJob().getLastError()).isEmpty();
+    assertThat(getInvoice("setup-" + runTime).getTotal()).isEqualTo(FEE);
+  }
+
+  @Test
+  void confirmsEachRunOfPrepaidJobThatWasCancelled() {
+    long version = putJob(createJob(FEE).setCron("0 0 * * *").setTimezone("UTC"));
+    saveCommand(ORG, Jobs.CANCEL, jobId);
+    payFeeInvoice("manual", 3 * FEE);
+    restoreVersion(version);
+
+    createFeeInvoice(runJob().getLastError().split("\"", -1)[1], 0);
+    saveCommand(ORG, Jobs.RETRY, jobId);
+    waitUntil(() -> readJob().getRunCount() > 0);
+    waitUntil(() -> readJob().getFailureCount() > 0 || readJob().getRunCount() > 1);
+
+    assertThat(readJob().getRunCount()).isOne();
+  }
+
+  @Test
+  void confirmsRunOfRevivedEventJob() {
+    long version =
+        putJob(createJob(0).setEvent(EventAction.newBuilder().setMeter("api").setQuantity("1")));
     saveCommand(ORG, Jobs.CANCEL, jobId);
 
     restoreVersion(version);
 
-    assertThat(runJob().getRunCount()).isOne();
+    assertRunNeedsConfirmation();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsRunOfUnchangedJobUnlessItsInvoiceWasVoided(boolean isVoided) {
+    long version = putJob(createJob(FEE));
+    runJob();
+    if (isVoided) {
+      saveCommand(ORG, Invoices.VOID, "setup-" + runTime);
+    }
+
+    restoreVersion(version);
+
+    assertThat(runJob().getRunCount()).isEqualTo(isVoided ? 0 : 1);
   }
 
   @Test
@@ -151,7 +195,6 @@ class RevivedRunTest extends PastReadFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "confirmation_required")
   void confirmsRunWhoseReplacementIsPendingJobOfTarget() {
     putJob(createJob(FEE));
     long version = putJob(createJob(FEE).setId("replacement"));

@@ -6,7 +6,11 @@ import static io.orgledger.server.ApiClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.orgledger.api.PastPoint;
+import io.orgledger.api.Replica;
+import io.orgledger.ledger.history.Restoration;
 import io.orgledger.server.MockProvider.Reply;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
@@ -29,6 +33,28 @@ class JobsApiTest {
     assertThat(job.get("last_run_at").asText()).isEqualTo(hourStart.toString());
     assertThat(putJob("once", EVENT_ACTION).get("status").asText()).isEqualTo("completed");
     assertThat(api.getJson("/v1/orgs/once/usage").at("/meters/m/total").asText()).isEqualTo("2");
+  }
+
+  @Test
+  void runsRestoredJobOnlyAfterConfirmation() {
+    api.sendWrite("POST", "/v1/orgs/restored/pause", "").expectStatus(200);
+    long version = putJob("restored", EVENT_ACTION).get("version").asLong();
+    api.sendWrite("DELETE", "/v1/orgs/restored/jobs/j", "").expectStatus(200);
+    Replica replica = FLEET.getCluster().getReplica(0);
+    Restoration.restoreOrganization(
+            replica.getHistoryReader(),
+            write -> replica.submit(write, Duration.ofSeconds(60)),
+            "restored",
+            PastPoint.ofVersion(version))
+        .join();
+    api.sendWrite("POST", "/v1/orgs/restored/resume", "").expectStatus(200);
+    assertThat(waitForStatus("restored", "failed").get("last_error").asText())
+        .contains("confirmation_required");
+
+    api.sendWrite("POST", "/v1/orgs/restored/jobs/j/retry?confirm_not_charged=true", "")
+        .expectStatus(200);
+
+    waitForStatus("restored", "completed");
   }
 
   @Test

@@ -57,7 +57,7 @@ public record Restoration(
       newCommand("org.restore", 2, Codec.BYTES, Codec.LONG, Restoration::applyPlan).asAdminOnly();
 
   /**
-   * A later holder of an earlier release would ignore the {@link JobRestores} records, and free the
+   * A later holder of an earlier release would ignore the {@link JobRestores} marks, and free the
    * ids of saved rejections, so it could repeat a charge or apply a rejected debit.
    */
   private static final int MIN_FEATURE_LEVEL = 4;
@@ -225,9 +225,12 @@ public record Restoration(
     for (String name : listUnchangedJobEntries(changes)) {
       transaction.put(name, requireNonNull(transaction.get(name)));
     }
-    var jobs = new JobRestores(transaction, changes);
-    difference.jobs().forEach(job -> jobs.addJob(job.name(), job.before(), job.after()));
-    selectInvoices(difference).keepInvoices(transaction, changes, jobs);
+    JobRestores.markRedefinedJobs(transaction, changes);
+    difference
+        .jobs()
+        .forEach(
+            job -> JobRestores.markEditedJob(transaction, job.name(), job.before(), job.after()));
+    selectInvoices(difference).keepInvoices(transaction, changes);
     if (!difference.jobs().isEmpty()) {
       transaction.setPaused(true);
     }

@@ -93,9 +93,8 @@ public final class CollectedInvoices {
   }
 
   /** Stores the kept invoices again in the restored state, with their runs and their usage. */
-  public void keepInvoices(Transaction transaction, List<EntryChange> entries, JobRestores jobs) {
+  public void keepInvoices(Transaction transaction, List<EntryChange> entries) {
     List<Invoice> inserted = new ArrayList<>();
-    List<Invoice> updated = new ArrayList<>();
     List<Invoice> removed = new ArrayList<>();
     for (Change change : changes) {
       if (isKept(change)) {
@@ -103,11 +102,9 @@ public final class CollectedInvoices {
       }
       if (change.past == null) {
         (isKept(change) ? inserted : removed).add(change.current);
-      } else if (isKept(change)) {
-        updated.add(change.current);
       }
     }
-    jobs.storeRecords(inserted, updated, removed);
+    removed.forEach(invoice -> JobRestores.markJobOfInvoice(transaction, invoice));
     var periods = new RemovedPeriods(transaction, entries);
     List<Invoice> earlierRemoved = periods.listEarlierRemoved();
     removed.addAll(earlierRemoved);

@@ -16,7 +16,6 @@ import io.orgledger.ledger.value.JsonTexts;
 import io.orgledger.ledger.value.Rejections;
 import java.math.BigDecimal;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Validates an invoice request, and computes its lines and total. */
@@ -92,21 +91,6 @@ public final class InvoiceDraft {
           "tiered prices need feature level %d, but the cluster has %d; finish the upgrade and run 'orgledger migrate'"
               .formatted(TIERS_FEATURE_LEVEL, transaction.getFeatureLevel()));
     }
-  }
-
-  /** Returns the sum of the lines of {@code invoice} that its request had. */
-  public static long sumFees(Invoice invoice) {
-    return sumAmounts(
-        invoice.getLinesList().subList(0, invoice.getLinesCount() - invoice.getUsageLineCount()));
-  }
-
-  /** Returns the sum of the lines of {@code request}, which excludes its usage. */
-  public static long sumFees(InvoiceRequest request) {
-    return sumAmounts(request.getLinesList());
-  }
-
-  private static long sumAmounts(List<InvoiceLine> lines) {
-    return lines.stream().mapToLong(InvoiceLine::getAmount).sum();
   }
 
   /** Returns the invoice, and marks the usage on its lines as billed. */

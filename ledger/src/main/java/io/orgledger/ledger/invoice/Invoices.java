@@ -288,7 +288,8 @@ public final class Invoices {
                 periodId,
                 input.hasNumber()
                     ? InvoiceNumbers.checkSkippedNumber(transaction, input.getNumber())
-                    : InvoiceNumbers.takeNextNumber(transaction)));
+                    : InvoiceNumbers.takeNextNumber(transaction),
+                /* isIssuedByRun= */ false));
   }
 
   private static Page listInvoices(StateView view, PageRequest request) {

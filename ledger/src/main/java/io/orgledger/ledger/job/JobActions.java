@@ -3,6 +3,7 @@ package io.orgledger.ledger.job;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.invoice.InvoiceDraft;
 import io.orgledger.ledger.proto.EventAction;
@@ -58,6 +59,12 @@ final class JobActions {
     JobDefinition job = JobActionStore.getNextAction(transaction, state);
     Instant scheduledTime = Instant.ofEpochMilli(state.getNextRunAtMillis());
     if (job.hasEvent()) {
+      if (JobRestores.isUnconfirmed(transaction, job.getId())) {
+        throw new RejectedException(
+            Rejections.CONFIRMATION_REQUIRED,
+            "the run at %s needs confirmation: %s, so other usage may replace it; cancel the job, or %s"
+                .formatted(scheduledTime, JobRestores.REASON, JobRestores.REMEDY));
+      }
       Usage.RECORD.execute(transaction, toEvent(job.getEvent(), scheduledTime));
     } else if (job.hasInvoice()) {
       RunInvoices.issueRunInvoice(transaction, state, toInvoiceRequest(job, scheduledTime));
@@ -80,11 +87,9 @@ final class JobActions {
                 .setJobId(job.getId())
                 .setPayloadJson(payload)
                 .build());
-    var restored = new RestoredRuns(transaction, state);
     if (isEnqueued
-        && (restored.mayRepeatEditedRun()
-            || restored.mayRepeatReplacedRun()
-            || (restored.isRestored() && RepeatedEdits.isNextPeriodMissing(state)))) {
+        && (JobRestores.isUnconfirmed(transaction, job.getId())
+            || RepeatedEdits.isNextPeriodMissing(state))) {
       // It may have been sent with another id or body. Beyond its maximum age it is parked without
       // an attempt, so that an operator sends or deletes it.
       transaction.setFirstAttemptTime(id, Instant.EPOCH.plusSeconds(1));

@@ -59,6 +59,21 @@ public final class Jobs {
   public static final Command<String, Job> RETRY =
       newCommand("job.retry", 1, Codec.STRING, Codecs.JOB, Jobs::retryJob);
 
+  /**
+   * Like {@link #RETRY}, and allows all runs of a job that a restore has changed: the caller has
+   * found that nothing replaces them.
+   */
+  public static final Command<String, Job> RETRY_CONFIRMED =
+      newCommand(
+          "job.retry_confirmed",
+          1,
+          Codec.STRING,
+          Codecs.JOB,
+          (transaction, id) -> {
+            JobRestores.confirmJob(transaction, id);
+            return retryJob(transaction, id);
+          });
+
   /** The command of every job's timer. A request cannot run it. */
   public static final Command<Empty, Empty> FIRE =
       newCommand(
@@ -338,6 +353,11 @@ public final class Jobs {
           .setStatus(WorkStatuses.getPendingStatus(view, dueMillis, failure))
           .setFailureCount(timer.failureCount())
           .setLastError(timer.lastError());
+      if (timer.lastError().isEmpty()
+          && JobRestores.isUnconfirmed(view, job.getDefinition().getId())) {
+        answer.setLastError(
+            JobRestores.REASON + "; if nothing replaces its runs, " + JobRestores.REMEDY);
+      }
     }
     return answer.build();
   }

@@ -37,7 +37,7 @@ public final class RepeatedEdits {
     if (!transaction.isPaused()
         || transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL
         || !(isImported(transaction, previous)
-            || new RestoredRuns(transaction, previous).isRestored())) {
+            || JobRestores.isUnconfirmed(transaction, previous.getDefinition().getId()))) {
       return;
     }
     long firstAddedMillis =

@@ -22,7 +22,6 @@ import io.orgledger.ledger.value.Rejections;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -95,28 +94,26 @@ public final class RunInvoices {
               + claim.getInvoiceNumber()
               + " replaces it");
     }
-    var restored = new RestoredRuns(transaction, job);
     if (claim != null) {
       invoices.claims.consumeClaim(claim);
-      restored.removeInvoice(claim.getInvoiceNumber(), InvoiceDraft.sumFees(request));
       // A later invoice for this run is then refused.
       InvoicePeriods.reservePeriodId(transaction, periodId, claim.getInvoiceNumber());
       return;
     }
-    if (RepeatedEdits.isNextPeriodMissing(job) && !restored.hasRemovedInvoice()) {
+    if (RepeatedEdits.isNextPeriodMissing(job)) {
       throw newAmbiguity(
           job,
           periodId,
           "an edit that was repeated after the restore has no run with its period, so the source may have billed it under another id");
     }
-    OptionalLong keptNumber = restored.findReplacingInvoice(InvoiceDraft.sumFees(request));
-    if (keptNumber.isPresent()) {
+    if (JobRestores.isUnconfirmed(transaction, job.getDefinition().getId())) {
       throw newAmbiguity(
           job,
           periodId,
-          "invoice number "
-              + keptNumber.getAsLong()
-              + " may have replaced it, through a write that a restore has undone");
+          JobRestores.REASON
+              + ", so another invoice may replace it (if none replaces any run, "
+              + JobRestores.REMEDY
+              + ")");
     }
     InvoiceDraft.checkRequest(request);
     String id = request.getId();
@@ -126,7 +123,7 @@ public final class RunInvoices {
         id += PERIOD_SUFFIX;
       } while (InvoiceStore.findInvoice(transaction, id) != null);
     }
-    InvoiceIssuer.issueInvoice(
+    InvoiceIssuer.issueRunInvoice(
         transaction,
         request.toBuilder().setId(id).build(),
         invoices.findUnusedPeriodId(periodTime));

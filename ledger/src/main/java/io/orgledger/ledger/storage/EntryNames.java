@@ -181,7 +181,7 @@ public final class EntryNames {
     return MATCHED_RUN_COUNT_PREFIX + HEX.toHexDigits(number);
   }
 
-  /** Names the job's {@code JobRestore}. */
+  /** Names the empty entry that marks the job as changed by a restore, and not confirmed since. */
   public static String ofJobRestore(String jobId) {
     return JOB_RESTORE_PREFIX + jobId;
   }

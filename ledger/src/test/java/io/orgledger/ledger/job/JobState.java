@@ -23,6 +23,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class JobState {
   Instant lossyRestoreTime;
 
   final Map<String, byte[]> entries = new HashMap<>();
+  final List<String> parkedWebhookIds = new ArrayList<>();
   private final Transaction transaction =
       (Transaction)
           Proxy.newProxyInstance(
@@ -70,6 +72,17 @@ final class JobState {
             .setCron(cron)
             .setTimezone(timezone)
             .setInvoice(newRequest(amount))
+            .build());
+  }
+
+  void putWebhookJob(String cron) {
+    runCommand(
+        Jobs.PUT,
+        JobDefinition.newBuilder()
+            .setId("j")
+            .setCron(cron)
+            .setTimezone("UTC")
+            .setWebhookPayloadJson("1")
             .build());
   }
 
@@ -258,6 +271,7 @@ final class JobState {
       case "getFiredTimer" -> firing ? timer : null;
       case "listTimers" -> List.of();
       case "setTimer" -> setTimer((Instant) arguments[1], (byte[]) arguments[3], "");
+      case "setFirstAttemptTime" -> parkedWebhookIds.add((String) arguments[0]);
       case "enqueue", "cancelTimer" -> true;
       default -> throw new UnsupportedOperationException(method.getName());
     };

@@ -121,6 +121,22 @@ class JobUndoTest {
     assertThat(restored.listInvoices()).extracting(Invoice::getTotal).containsExactly(0L);
   }
 
+  /** The first edit removes the run of April 1, and the second one only moves it. */
+  @ParameterizedTest
+  @CsvSource({"0 0 2 * *, 1", "0 6 1 * *, 0"})
+  void parksDueWebhookWhosePeriodIsMissingInRepeatedEdit(String cron, int parkedCount) {
+    state.putWebhookJob("0 0 1 * *");
+    state.fireUntil(1);
+    JobState restored = state.exportState();
+    restored.time = state.time.plus(Duration.ofDays(40));
+    restored.lossyRestoreTime = restored.time;
+    restored.putWebhookJob(cron);
+
+    restored.fireUntil(3);
+
+    assertThat(restored.parkedWebhookIds).hasSize(parkedCount);
+  }
+
   @Test
   void repeatsWebhookIdsOfRefusedRunsOnceTheirInvoicesAreRecreated() {
     JobState restored = restoreAfterEdits(UNDONE_SCHEDULES);

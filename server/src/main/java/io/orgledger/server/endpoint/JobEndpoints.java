@@ -33,8 +33,9 @@ record JobEndpoints(OwnerCalls owner) {
     router.addRoute("GET", JOB, exchange -> owner.queryById(exchange, Jobs.GET, JobJson::putJob));
     router.addRoute(
         "DELETE", JOB, exchange -> owner.writeById(exchange, Jobs.CANCEL, JobJson::putJob));
-    router.addRoute(
-        "POST", JOB + "/retry", exchange -> owner.writeById(exchange, Jobs.RETRY, JobJson::putJob));
+    router
+        .addRoute("POST", JOB + "/retry", this::retryJob)
+        .allowParameters(InvoiceEndpoints.CONFIRMATION_PARAMETER);
     router
         .addRoute("GET", DELIVERIES, exchange -> DELIVERY_LISTING.sendPage(owner, exchange))
         .allowParameters("limit", "cursor", "status");
@@ -45,6 +46,13 @@ record JobEndpoints(OwnerCalls owner) {
         "DELETE",
         DELIVERY,
         exchange -> owner.writeById(exchange, Deliveries.CANCEL, JobJson::putDelivery));
+  }
+
+  private void retryJob(Exchange exchange) {
+    owner.writeById(
+        exchange,
+        InvoiceEndpoints.isConfirmed(exchange) ? Jobs.RETRY_CONFIRMED : Jobs.RETRY,
+        JobJson::putJob);
   }
 
   private void retryDelivery(Exchange exchange) {
