@@ -4,7 +4,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
-- [A restore revives a job beside its pending replacement (open)](open/revived-job-beside-pending-replacement.md)
 - [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
@@ -133,6 +132,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After a restore, a late event moved usage between invoices](fixed/ledger/resent-late-event-changes-invoice.md)
 - [An invoice listed too few events, or another invoice's](fixed/ledger/invoice-lists-wrong-events.md)
 - [A restore missed six ways in which a run was replaced](fixed/ledger/restore-misses-replaced-run.md)
+- [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
+- [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)
 - [An added time of day shared its periods with a moved one](fixed/ledger/added-time-shares-period.md)
 - [A cancelled job skipped a run when it got the same instants in another zone](fixed/ledger/cancelled-job-skips-run-in-other-zone.md)

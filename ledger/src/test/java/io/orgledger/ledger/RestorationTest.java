@@ -35,6 +35,7 @@ import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Delivery;
 import io.orgledger.ledger.proto.EntryOperation;
+import io.orgledger.ledger.proto.EventAction;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceRequest;
@@ -466,6 +467,86 @@ class RestorationTest {
     assertThat(listEventIds("i1")).containsExactly("e1");
     sendEvent("late", 7);
     assertThat(readUsage()).containsExactly(107L, hasNextEvent ? -1L : 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void correctedInvoiceOmitsResentEventOfKeptInvoice(int restoreCount) {
+    sendEvent("e1", 1000);
+    runCommand(Invoices.CREATE, createRequest("i1", false).build());
+    long version = readVersion();
+    Write<Empty> nextEvent =
+        Usage.newWrite(ORG, "next", UsageEvent.of("api", 30, day.plusSeconds(7200)));
+    sendEvent("late", 500);
+    submitWrite(nextEvent);
+    runCommand(
+        Invoices.CREATE,
+        createRequest("i2", true).setUsageBeforeMillis(day.toEpochMilli() + 10_800_000).build());
+    waitUntilPaid();
+    for (int index = 0; index < restoreCount; index++) {
+      restoreVersion(version);
+      sendEvent("late", 500);
+      submitWrite(nextEvent);
+    }
+
+    runCommand(Invoices.VOID, "i1");
+    Invoice corrected = runCommand(Invoices.CREATE, createRequest("corrected", false).build());
+
+    assertThat(corrected.getTotal()).isEqualTo(1000);
+    assertThat(corrected.getDeferredUsageList()).isEmpty();
+    assertThat(listEventIds("corrected")).containsExactly("e1");
+    assertThat(readUsage()).containsExactly(1530L, 0L);
+  }
+
+  @Test
+  void invoiceOfOtherMeterDoesNotHideResentEventOfKeptInvoice() {
+    long version = sendEvent("e1", 1000).version();
+    InvoiceRequest first = createRequest("i1", false).build();
+    runCommand(Invoices.CREATE, first);
+    sendEvent("late", 500);
+    long secondEndMillis = day.toEpochMilli() + 10_800_000;
+    runCommand(
+        Invoices.CREATE,
+        createRequest("disk", false)
+            .setUsageBeforeMillis(secondEndMillis)
+            .setUnitPrices(0, UnitPrice.newBuilder().setMeter("disk").setPrice("1"))
+            .build());
+    runCommand(
+        Invoices.CREATE, createRequest("i2", true).setUsageBeforeMillis(secondEndMillis).build());
+    waitUntilPaid();
+
+    restoreVersion(version);
+    sendEvent("late", 500);
+
+    assertThat(runCommand(Invoices.CREATE, first).getTotal()).isEqualTo(1000);
+  }
+
+  /** The kept invoice has billed the job's run, but not the meter {@code disk}. */
+  @Test
+  void earlierPeriodHasOnlyRepeatedUsageThatKeptInvoiceLacks() {
+    runCommand(Organizations.PAUSE, Empty.INSTANCE);
+    long version =
+        putJob(
+            createSetupJob(day)
+                .setEvent(EventAction.newBuilder().setMeter("api").setQuantity("5")));
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntil(() -> readSetupJob().getRunCount() == 1);
+    Write<Empty> diskEvent = Usage.newWrite(ORG, "disk", UsageEvent.of("disk", 70, day));
+    submitWrite(diskEvent);
+    submitWrite(Usage.newWrite(ORG, "next", UsageEvent.of("api", 30, day.plusSeconds(7200))));
+    runCommand(
+        Invoices.CREATE,
+        createRequest("kept", true).setUsageBeforeMillis(day.toEpochMilli() + 10_800_000).build());
+    waitUntilPaid();
+    restoreVersion(version);
+    submitWrite(diskEvent);
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntil(() -> readSetupJob().getRunCount() == 1);
+
+    InvoiceRequest.Builder request = createRequest("earlier", false);
+    request.addUnitPricesBuilder().setMeter("disk").setPrice("1");
+
+    assertThat(runCommand(Invoices.CREATE, request.build()).getTotal()).isEqualTo(70);
   }
 
   @Test

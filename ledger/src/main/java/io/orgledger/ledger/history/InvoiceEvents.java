@@ -130,7 +130,8 @@ final class InvoiceEvents {
     var candidates =
         new Candidates(
             ScanContext.ofView(view),
-            view.get(EntryNames.UNDONE_PERIODS) != null,
+            sums.keySet().stream()
+                .anyMatch(name -> view.get(EntryNames.UNDONE_PERIODS_PREFIX + name) != null),
             target.getNumber(),
             sums,
             new ArrayList<>(),

@@ -108,8 +108,8 @@ public final class CollectedInvoices {
     var periods = new RemovedPeriods(transaction, entries);
     List<Invoice> earlierRemoved = periods.listEarlierRemoved();
     removed.addAll(earlierRemoved);
+    billUsage(transaction, removed, earlierRemoved, periods);
     periods.storePeriods(inserted, removed);
-    billUsage(transaction, removed, earlierRemoved);
   }
 
   private static void storeInvoice(Transaction transaction, Change change) {
@@ -135,7 +135,10 @@ public final class CollectedInvoices {
   }
 
   private void billUsage(
-      Transaction transaction, List<Invoice> removed, List<Invoice> earlierRemoved) {
+      Transaction transaction,
+      List<Invoice> removed,
+      List<Invoice> earlierRemoved,
+      RemovedPeriods periods) {
     var usage = new RestoredUsage(transaction);
     List<Step> steps = new ArrayList<>();
     for (Invoice invoice : removed) {
@@ -162,9 +165,11 @@ public final class CollectedInvoices {
       if (isKept(change)) {
         if (change.past == null || (wasReturned && !current.getIsUsageReturned())) {
           Runnable take =
-              () ->
-                  UsageMoves.recordMove(
-                      transaction, current, UsageMove.Kind.KIND_RESTORE, usage.takeLines(lines));
+              () -> {
+                List<UsageMove.Meter> meters = usage.takeLines(lines);
+                UsageMoves.recordMove(transaction, current, UsageMove.Kind.KIND_RESTORE, meters);
+                periods.addDifferences(current.getNumber(), meters);
+              };
           steps.add(new Step(current.getNumber(), false, take));
         }
         if (!wasReturned && current.getIsUsageReturned()) {

@@ -51,8 +51,8 @@ public final class EntryNames {
   /** See {@link #ofUsageMove}. */
   public static final String USAGE_MOVE_PREFIX = "ow";
 
-  /** The value is an {@code UndonePeriods}. */
-  public static final String UNDONE_PERIODS = "ox";
+  /** Followed by a meter. The value is an {@code UndonePeriods}. */
+  public static final String UNDONE_PERIODS_PREFIX = "ox";
 
   /** See {@link #ofRemovedInvoice}. */
   public static final String REMOVED_INVOICE_PREFIX = "oy";

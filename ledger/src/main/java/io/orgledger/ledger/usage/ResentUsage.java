@@ -7,12 +7,13 @@ import io.orgledger.ledger.proto.UndonePeriods.Period;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
- * Recognizes a late event that is sent again after a restore: an invoice that the restore has kept
- * has billed it, but it is in the period of a removed one. In a slot, the repetition of the removed
- * invoice would bill it again.
+ * Recognizes an event that is sent again after a restore, and that a kept invoice has billed. It is
+ * added to the negative sum that the restore has stored for that invoice's line. In a slot, an
+ * invoice whose period ends between the two would bill the event again.
  */
 public final class ResentUsage {
   public static final Codec<UndonePeriods> CODEC = Codecs.of(UndonePeriods::parseFrom);
@@ -21,40 +22,29 @@ public final class ResentUsage {
 
   /** Returns the time with which such an {@code event} must be billed, or nothing for any other. */
   static OptionalLong findBillingTime(Transaction transaction, UsageEvent event) {
-    List<Long> versions = transaction.listUndoneRequestVersions();
+    // The repeated run of a job has no request id, and preceded every invoice of its time.
+    List<Long> versions =
+        transaction.getFiredTimer() != null ? List.of(0L) : transaction.listUndoneRequestVersions();
     UndonePeriods stored =
-        versions.isEmpty() ? null : transaction.get(EntryNames.UNDONE_PERIODS, CODEC);
-    return stored == null
-        ? OptionalLong.empty()
-        : versions.stream()
-            .flatMapToLong(
-                version ->
-                    findBillingTime(stored, version, event.timestamp().toEpochMilli()).stream())
-            .findFirst();
-  }
-
-  private static OptionalLong findBillingTime(
-      UndonePeriods stored, long version, long eventMillis) {
-    Period billing =
-        stored.getPeriodsList().stream()
-            .filter(
-                period -> period.getVersion() > version && eventMillis < period.getBeforeMillis())
-            .findFirst()
-            .orElse(null);
-    if (billing == null || billing.getLastNumberAtRemoval() != 0) {
+        versions.isEmpty()
+            ? null
+            : transaction.get(EntryNames.UNDONE_PERIODS_PREFIX + event.meter(), CODEC);
+    if (stored == null) {
       return OptionalLong.empty();
     }
-    long removedBeforeMillis =
-        stored.getPeriodsList().stream()
-            .filter(
-                period ->
-                    period.getVersion() < billing.getVersion()
-                        && period.getLastNumberAtRemoval() >= billing.getInvoiceNumber())
-            .mapToLong(Period::getBeforeMillis)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    return eventMillis < removedBeforeMillis
-        ? OptionalLong.of(Math.max(billing.getBeforeMillis() - 1, removedBeforeMillis))
-        : OptionalLong.empty();
+    long eventMillis = event.timestamp().toEpochMilli();
+    return versions.stream()
+        .sorted()
+        .flatMap(version -> findPeriod(stored, version, eventMillis).stream())
+        .filter(Period::hasDifferenceMillis)
+        .mapToLong(Period::getDifferenceMillis)
+        .findFirst();
+  }
+
+  private static Optional<Period> findPeriod(UndonePeriods stored, long version, long eventMillis) {
+    return stored.getPeriodsList().stream()
+        .filter(
+            period -> period.getVersion() > version && eventMillis < period.getEventsEndMillis())
+        .findFirst();
   }
 }

@@ -37,18 +37,22 @@ final class UsageSplit {
 
   /** Adds {@code sum}, and returns whether it is billable. */
   boolean addSum(UsageSum sum) {
-    if (isBillable(sum)) {
+    boolean isBillable = isBillable(sum);
+    if (isBillable) {
       billableEvents = billableEvents.add(sum);
+      billable = billable.add(sum);
+    } else {
+      remainder = remainder.add(sum);
     }
-    return addReturnedSum(sum);
+    return isBillable;
   }
 
-  /** Like {@link #addSum}, for a sum of the {@link ReturnedUsage}. */
+  /** Like {@link #addSum}, for a sum of the {@link ReturnedUsage}. One of 0 defers nothing. */
   boolean addReturnedSum(UsageSum sum) {
     boolean isBillable = isBillable(sum);
     if (isBillable) {
       billable = billable.add(sum);
-    } else {
+    } else if (sum.quantity().signum() != 0) {
       remainder = remainder.add(sum);
     }
     return isBillable;
