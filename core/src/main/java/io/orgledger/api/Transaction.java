@@ -89,6 +89,14 @@ public interface Transaction extends StateView {
   }
 
   /**
+   * Returns the name of the command that this write's request or timer names, also while that
+   * command executes another one. It is empty for any other write.
+   */
+  default String getCommandName() {
+    return "";
+  }
+
+  /**
    * Schedules {@code command} to run once at or after {@code dueTime}, replacing any timer with the
    * same {@code id}. It fires even if the key gets no traffic. The write that runs the command also
    * removes the timer, so its effect is applied once; the command may set the timer again.

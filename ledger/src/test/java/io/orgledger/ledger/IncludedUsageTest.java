@@ -11,7 +11,6 @@ import io.orgledger.api.Empty;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.history.EventFilter;
 import io.orgledger.ledger.history.EventListing;
 import io.orgledger.ledger.history.RecordedEvent;
@@ -27,6 +26,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Event listings have the usage that an application's own commands record. */
 class IncludedUsageTest {
@@ -46,12 +47,25 @@ class IncludedUsageTest {
             return Empty.INSTANCE;
           });
 
+  private static final Command<UsageEvent, Empty> RECORD_AROUND_INVOICE =
+      Command.of(
+          "app.surround",
+          1,
+          Usage.RECORD.getInputCodec(),
+          Codec.EMPTY,
+          (transaction, event) -> {
+            Usage.RECORD.execute(transaction, event);
+            RECORD_AND_BILL_USAGE.execute(transaction, event);
+            return Usage.RECORD.execute(transaction, event);
+          });
+
   private final InMemoryCluster cluster =
       InMemoryCluster.start(
           Application.newBuilder()
               .addAll(Ledger.newApplication())
               .addCommand(RECORD_USAGE)
               .addCommand(RECORD_AND_BILL_USAGE)
+              .addCommand(RECORD_AROUND_INVOICE)
               .build(),
           1);
 
@@ -60,8 +74,11 @@ class IncludedUsageTest {
     cluster.close();
   }
 
-  @Test
-  void listsUsageOfAnyQuarterHour() {
+  /** Below feature level 4, the reader infers the usage from the meter's entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void listsUsageOfAnyQuarterHour(int featureLevel) {
+    cluster.setFeatureLevel(featureLevel);
     Instant start = Instant.now().truncatedTo(DAYS).minus(9, DAYS);
     var random = new SplittableRandom(1);
     List<UsageEvent> events = new ArrayList<>();
@@ -81,13 +98,23 @@ class IncludedUsageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "does not show when its usage")
   void listsUsageThatItsOwnCommandHasBilled() {
     var event = UsageEvent.of("api", 1, Instant.now().truncatedTo(DAYS).minus(9, DAYS));
 
     runCommand(RECORD_AND_BILL_USAGE, event);
 
     assertThat(listEvents()).containsExactly(event);
+  }
+
+  @Test
+  void listsUsageOfOneCommandOnTheInvoicesThatHaveBilledIt() {
+    var event = UsageEvent.of("api", 1, Instant.now().truncatedTo(DAYS).minus(9, DAYS));
+
+    runCommand(RECORD_AROUND_INVOICE, event);
+    runCommand(Invoices.CREATE, createInvoiceRequest("later", event.timestamp().plus(1, DAYS)));
+
+    assertThat(listEvents("invoice")).containsExactly(UsageEvent.of("api", 2, event.timestamp()));
+    assertThat(listEvents("later")).containsExactly(event);
   }
 
   private static InvoiceRequest createInvoiceRequest(String id, Instant usageBefore) {
@@ -100,9 +127,13 @@ class IncludedUsageTest {
   }
 
   private List<UsageEvent> listEvents() {
+    return listEvents(null);
+  }
+
+  private List<UsageEvent> listEvents(String invoiceId) {
     var filter = new EventFilter(null, null, null);
     EventListing.Page page =
-        EventListing.readPage(cluster.getHistoryReader(), ORG, filter, null, null, 1000)
+        EventListing.readPage(cluster.getHistoryReader(), ORG, filter, invoiceId, null, 1000)
             .join()
             .requireValue();
     return page.events().stream().map(RecordedEvent::event).toList();

@@ -115,10 +115,12 @@ final class RequestRunner {
             .setErrorCode(ErrorCodes.RESULT_NOT_STORED)
             .setErrorMessage("the write of version " + version + " did not store its result");
       }
-      return version < state.getErasure().getVersion()
-          ? Outcomes.createErasedAnswer(
-              response, duplicate, "was erased at version " + state.getErasure().getVersion())
-          : Outcomes.createWriteAnswer(response, duplicate.result(), duplicate.rejected());
+      if (version >= state.getErasure().getVersion()) {
+        return Outcomes.createWriteAnswer(response, duplicate.result(), duplicate.rejected());
+      }
+      response.setIsUnverified(request.hasIdTimestampMillis() && !response.getSameSubmission());
+      return Outcomes.createErasedAnswer(
+          response, duplicate, "was erased at version " + state.getErasure().getVersion());
     }
     if (lookup instanceof RequestLookup.Conflict conflict) {
       throw new RejectedException(
@@ -163,6 +165,7 @@ final class RequestRunner {
       return Outcomes.createUnsupported(round, state, request);
     }
     var transaction = new StateTransaction(key, state, pins, time, cluster);
+    transaction.requestedCommandName = command.getName();
     if (lookup instanceof RequestLookup.Undone undone) {
       transaction.undoneRequestVersions = undone.versions();
     }

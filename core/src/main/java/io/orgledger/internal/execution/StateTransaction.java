@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 class StateTransaction extends StateReader implements Transaction {
   final TimeInterval time;
   List<Long> undoneRequestVersions = List.of();
+  String requestedCommandName = "";
   private final KeyState state;
   private final ClusterStatus cluster;
   private final FeatureLevel featureLevel;
@@ -68,6 +69,11 @@ class StateTransaction extends StateReader implements Transaction {
   @Override
   public List<Long> listUndoneRequestVersions() {
     return undoneRequestVersions;
+  }
+
+  @Override
+  public String getCommandName() {
+    return firedTimer == null ? requestedCommandName : firedTimer.commandName();
   }
 
   @Override

@@ -106,7 +106,9 @@ final class LineSources {
     for (BillingStep step : steps) {
       Claim claim = step.claims().get(meter);
       if (claim != null
-          && recorded.version() < step.getVersion()
+          && (recorded.version() < step.getVersion()
+              || (recorded.version() == step.getVersion()
+                  && recorded.lastInvoiceNumber() < step.getInvoiceNumber()))
           && (billingMillis.isPresent()
               ? claim.sums().containsTime(billingMillis.getAsLong())
               : claim.events().containsTime(millis))) {

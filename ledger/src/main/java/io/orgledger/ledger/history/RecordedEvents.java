@@ -10,8 +10,10 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.IncludedSums;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.IncludedUsage;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageChanges;
 import io.orgledger.ledger.usage.UsageEvent;
@@ -97,6 +99,11 @@ public final class RecordedEvents {
       byte[] newValue = entry.newValue();
       if (newValue != null && entry.name().startsWith(prefix)) {
         String meter = entry.name().substring(prefix.length());
+        List<IncludedSums.Sum> sums = IncludedUsage.findSums(meter, entriesByName);
+        if (sums != null) {
+          sums.forEach(sum -> events.add(convertSum(meter, sum, change.getVersion())));
+          continue;
+        }
         byte[] oldValue =
             entry.oldValue() != null ? entry.oldValue() : findOldMeter(entries, meter);
         List<UsageEvent> included =
@@ -116,6 +123,12 @@ public final class RecordedEvents {
       }
     }
     return events;
+  }
+
+  private static RecordedEvent convertSum(String meter, IncludedSums.Sum sum, long version) {
+    Instant time = Instant.ofEpochMilli(sum.getLatestMillis());
+    var event = new UsageEvent(meter, new BigDecimal(sum.getQuantity()), time, 0);
+    return new RecordedEvent(null, event, version, sum.getLastInvoiceNumber());
   }
 
   /** The first write of a meter of format 1 deletes its entry outside the namespace. */

@@ -122,6 +122,7 @@ public final class Usage {
       }
     }
     transaction.put(name, entry.encode());
+    IncludedUsage.recordEvent(transaction, event);
     return Empty.INSTANCE;
   }
 
