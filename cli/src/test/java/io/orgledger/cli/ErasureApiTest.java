@@ -89,10 +89,10 @@ class ErasureApiTest {
     assertThat(rejected.path("status").asInt()).isEqualTo(409);
     assertThat(rejected.path("code").asText()).isEqualTo("erased");
     assertThat(List.of(applied, rejected).toString()).doesNotContain(MARKER);
-    assertThat(deployment.postEvent("acme", "e", 1, eventTime)).isEqualTo("duplicate");
+    assertThat(deployment.postEvent("acme", "e", 1, eventTime)).isEqualTo("rejected");
     assertThat(deployment.postEvent("acme", "e", 2, eventTime))
         .as("a wrong guess of the erased quantity")
-        .isEqualTo("duplicate");
+        .isEqualTo("rejected");
     assertThat(deployment.postEvent("acme", "e", 1, eventTime.plusSeconds(1)))
         .isEqualTo("rejected");
     assertThat(deployment.requestJson("POST", ORG + "/invoices", INVOICE.replace(MARKER, "guess")))

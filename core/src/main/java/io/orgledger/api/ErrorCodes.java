@@ -73,7 +73,10 @@ public final class ErrorCodes {
   /** The operation succeeded, but the caller's result codec threw, so the value is null. */
   public static final String UNDECODABLE_RESULT = "undecodable_result";
 
-  /** A duplicate or a repeated rejection whose stored answer an {@link Erasure} has removed. */
+  /**
+   * The request id was used before an {@link Erasure}, which has removed its stored answer. This
+   * request is not applied, whatever its content. If the id has a timestamp, it is rejected.
+   */
   public static final String ERASED = "erased";
 
   /** The write is saved, but has no value because of {@link Write#withoutStoredResult}. */

@@ -46,8 +46,8 @@ public record WriteResult<R>(
     /**
      * Not applied by this request. A command's rejection is {@link ErrorCodes#isSavedRejection
      * saved} under the request id, so no earlier or later attempt with that id is applied either.
-     * Other rejections say nothing about other attempts: after {@link ErrorCodes#OUTSIDE_WINDOW},
-     * an earlier one may be saved.
+     * Other rejections say nothing about other attempts: after {@link ErrorCodes#OUTSIDE_WINDOW} or
+     * {@link ErrorCodes#ERASED}, an earlier one may be saved.
      */
     REJECTED,
     /**

@@ -82,7 +82,6 @@ class UnusualInputApiTest {
   }
 
   @Test
-  @ExpectedFailure(message = EVENT_STATUS)
   void reportsNoDuplicateForNewEventWithErasedId() {
     api.postEvents(formatEvent("1", "erased", "calls", 1, now));
     api.sendRequest(
@@ -100,6 +99,10 @@ class UnusualInputApiTest {
     assertThat(ApiClient.parseJson(answer.response().body()).at("/results/0/status").asText())
         .as(EVENT_STATUS)
         .isNotEqualTo("duplicate");
+    assertThat(answer.response().body())
+        .as("the answer to the erased content")
+        .contains("\"code\":\"erased\"")
+        .isEqualTo(postBody(formatEvent("1", "erased", "calls", 1, now)).response().body());
   }
 
   private static void assertStatusCode(int expectedCode, Answer answer) {

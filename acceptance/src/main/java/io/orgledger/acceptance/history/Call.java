@@ -80,7 +80,8 @@ public record Call(
     return switch (Json.getText(response, "status")) {
       case "saved" -> Outcome.OK;
       case "duplicate" -> Outcome.DUPLICATE;
-      case "rejected" -> Outcome.REJECTED;
+      // Like 410, it reports an earlier write. The workload's events get no saved rejection.
+      case "rejected" -> isErasedAnswer() ? Outcome.DUPLICATE : Outcome.REJECTED;
       case "unavailable" -> Outcome.UNAVAILABLE;
       case "unknown" -> Outcome.UNKNOWN;
       default -> Outcome.MALFORMED;

@@ -166,7 +166,7 @@ public final class Messages {
 
   /** Returns the status for the caller. The response's own says what the key's log had to save. */
   public static Response.Status getOutcome(Response response) {
-    if (response.getRejected()) {
+    if (response.getRejected() || response.getIsUnverified()) {
       return Response.Status.STATUS_REJECTED;
     }
     return response.getSameSubmission() ? Response.Status.STATUS_SAVED : response.getStatus();

@@ -43,7 +43,7 @@ final class Outcomes {
         .setRejected(duplicate.rejected())
         .setErrorCode(ErrorCodes.ERASED)
         .setErrorMessage(
-            "the request was %s at version %d, and its answer %s"
+            "a request with this id was %s at version %d, and its answer %s"
                 .formatted(
                     duplicate.rejected() ? "rejected" : "applied", duplicate.version(), reason));
     return new Completed(response.build(), null);

@@ -262,7 +262,9 @@ public final class SimulatedCluster {
   /** Submits other contents under the request id of the acknowledged write {@code saved}. */
   public Call submitConflict(SimulatedReplica replica, ClientWrite saved, Duration timeout) {
     Action action = new Action(Action.Kind.ERASE, nextActionId++, nextAttemptId++, 0, 0);
-    Consumer<Response> checker = model.startConflictingWrite(saved.key(), action);
+    Consumer<Response> checker =
+        model.startConflictingWrite(
+            saved.key(), action, saved.requestId().timestampMillis() != null);
     return submitAction(replica, saved, action, checker, timeout);
   }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Checks every answer, store read and external effect against the promises, as it happens. */
 public final class ReferenceModel {
@@ -65,20 +66,22 @@ public final class ReferenceModel {
 
   /**
    * Returns the checker of a write that reuses a saved request id with other contents. After an
-   * erasure, contents are not compared.
+   * erasure, contents are not compared, and only an id with a timestamp is rejected.
    */
-  public Consumer<Response> startConflictingWrite(String key, Action action) {
+  public Consumer<Response> startConflictingWrite(String key, Action action, boolean hasTimestamp) {
     getHistory(key).addRefusal(action);
+    Predicate<Response> isErased =
+        response ->
+            response.getErrorCode().equals(ErrorCodes.ERASED)
+                && getHistory(key).isErased(response.getVersion(), audit.getSavedVersion(key));
     return response ->
         check(
             switch (response.getStatus()) {
               case STATUS_REJECTED ->
                   response.getErrorCode().equals(ErrorCodes.ID_CONFLICT)
-                      || response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW);
-              case STATUS_DUPLICATE ->
-                  response.getErrorCode().equals(ErrorCodes.ERASED)
-                      && getHistory(key)
-                          .isErased(response.getVersion(), audit.getSavedVersion(key));
+                      || response.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW)
+                      || (hasTimestamp && isErased.test(response));
+              case STATUS_DUPLICATE -> !hasTimestamp && isErased.test(response);
               case STATUS_UNAVAILABLE, STATUS_UNKNOWN -> true;
               default -> false;
             },
