@@ -2,11 +2,13 @@ package io.orgledger.ledger;
 
 import static java.time.temporal.ChronoUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.api.Empty;
 import io.orgledger.api.PastPoint;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.history.EventFilter;
 import io.orgledger.ledger.history.EventListing;
+import io.orgledger.ledger.history.PastStates;
 import io.orgledger.ledger.history.RecordedEvent;
 import io.orgledger.ledger.history.UsageWindows;
 import io.orgledger.ledger.history.WindowSize;
@@ -19,6 +21,8 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Past reads of an organization whose first version is an import, which has no record. */
 @Tag("slow")
@@ -44,7 +48,51 @@ class ImportedHistoryTest extends PastReadFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "has no record of version 1")
+  void readsTimesBetweenImportAndFirstRequest() {
+    Instant earlier = Instant.now().minusSeconds(3600);
+    importMeter(List.of(UsageEvent.of("api", 7, day)));
+    Instant later = Instant.now().plusSeconds(3600);
+    cluster.advanceClock(Duration.ofDays(1));
+    startReplica();
+    assertThat(readVersion(later)).as("the version before any takeover").isOne();
+
+    saveEvent("e1", 5, day);
+
+    assertThat(readVersion(later)).isOne();
+    assertThatThrownBy(() -> readVersion(earlier)).hasMessageContaining("no record of version 1");
+  }
+
+  private long readVersion(Instant time) {
+    return PastStates.queryAt(history, ORG, PastPoint.ofTime(time), Usage.READ, Empty.INSTANCE)
+        .join()
+        .version();
+  }
+
+  /** The imported events have the net quantity 0, so the invoice's sum does not show them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsEventsThatPrecedeImportUnlessItHasUnbilledUsage(boolean hasUnbilledUsage) {
+    importMeter(
+        hasUnbilledUsage
+            ? List.of(UsageEvent.of("api", 3, day), UsageEvent.of("api", -3, day.plusSeconds(1800)))
+            : List.of());
+    startReplica();
+    saveEvent("e1", 5, day);
+    createInvoice("first", today);
+
+    var page =
+        EventListing.readPage(history, ORG, new EventFilter(null, null, null), "first", null, 100);
+
+    if (hasUnbilledUsage) {
+      assertThatThrownBy(page::join).hasMessageContaining("no record of version 1");
+    } else {
+      assertThat(page.join().requireValue().events())
+          .extracting(RecordedEvent::id)
+          .containsExactly("e1");
+    }
+  }
+
+  @Test
   void listsEventsOfFirstInvoice() {
     importMeter(List.of());
     cluster.advanceClock(Duration.ofDays(4));

@@ -12,6 +12,7 @@ import io.orgledger.internal.history.KeyStream;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.Root;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,12 @@ final class ChangeScan {
   private final StoreOperation<?> operation;
   private final KeyPosition latest;
   private final @Nullable Root root;
+  private final StoredKey stored;
+  private boolean hasVisitedRecord;
 
   ChangeScan(StoreOperation<?> operation, String key, StoredKey stored) {
     this.operation = operation;
+    this.stored = stored;
     StoredKeyLoader.Loaded loaded = stored.loaded;
     latest = KeyPosition.of(key, stored.state, loaded != null && loaded.isLastChangeInHead());
     root = loaded == null || loaded.root() == null ? null : loaded.root().root();
@@ -72,6 +76,10 @@ final class ChangeScan {
                   && skipsGap.test(gap)) {
                 KeyRange rest = KeyRange.ofVersions(gap.nextVersion() - 1, range.lastVersion());
                 scanRecords(rest, visitor, skipsGap, onEnded);
+              } else if (failure instanceof ArchiveResult.Gap gap
+                  && range.afterTime() > 0
+                  && !hasVisitedRecord) {
+                skipImport(range, gap, rest -> scanRecords(rest, visitor, skipsGap, onEnded));
               } else {
                 failOperation(operation, failure);
               }
@@ -79,7 +87,37 @@ final class ChangeScan {
         .start();
   }
 
+  /**
+   * The first takeover dates an imported version, which may thus seem to be in {@code range}. Fails
+   * the operation unless {@code gap} ends with an import that precedes the range.
+   */
+  private void skipImport(KeyRange range, ArchiveResult.Gap gap, Consumer<KeyRange> scanRest) {
+    long version = gap.nextVersion() - 1;
+    stored.read(
+        (view, pins) -> view.findImportPosition(),
+        position -> {
+          if (version > range.afterVersion()
+              && position
+                  .filter(
+                      imported ->
+                          imported.version() == version
+                              && imported.timeMicros() <= range.afterTime())
+                  .isPresent()) {
+            scanRest.accept(
+                new KeyRange(
+                    version,
+                    range.lastVersion(),
+                    range.afterTime(),
+                    range.endTime(),
+                    /* followsRecord= */ false));
+          } else {
+            failOperation(operation, gap);
+          }
+        });
+  }
+
   private boolean visitRecords(List<ChangeRecord> records, Predicate<ChangeRecord> visitor) {
+    hasVisitedRecord |= !records.isEmpty();
     operation.reportProgress();
     try {
       for (ChangeRecord record : records) {

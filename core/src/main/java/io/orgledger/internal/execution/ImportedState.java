@@ -369,6 +369,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
               + getFeatureLevel()
               + "; finish the upgrade and run 'orgledger migrate'");
     }
+    long timeMicros = StoredChange.toCausalTime(getTime());
     close();
     List<StateEntry> entries = listWrittenEntries();
     if (maxRequestVersion > version) {
@@ -397,7 +398,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
             new StateImage(
                 Math.max(version, minVersion),
                 nextDueMillis,
-                entries.iterator(),
+                addPosition(entries, new ImportPosition(Math.max(version, minVersion), timeMicros)),
                 mapRequests(mergeRequests(rejections), requestMapper),
                 oldRequests.iterator(),
                 requestFloorMillis,
@@ -411,6 +412,15 @@ public final class ImportedState extends StateTransaction implements ImportTrans
         overlay.getWrittenBytes() + (long) ENTRY_HEAP_BYTES * entries.size(),
         hasMessages,
         hasRestoreMark ? lossyRestoreMillis : 0);
+  }
+
+  /** The entries of a key that is not vacant start with its import hash. */
+  private Iterator<StateEntry> addPosition(List<StateEntry> entries, ImportPosition position) {
+    List<StateEntry> completed = new ArrayList<>(entries);
+    if (!entries.isEmpty() && getFeatureLevel() >= FeatureLevel.LEVEL_4.getNumber()) {
+      completed.add(1, new StateEntry(StoredNames.IMPORT_POSITION, position.encodePosition()));
+    }
+    return completed.iterator();
   }
 
   private List<StateEntry> listWrittenEntries() {

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +260,11 @@ public class StateReader implements StateView {
     return value == null
         ? OptionalLong.empty()
         : OptionalLong.of(Codec.LONG.decode(value.toByteArray()));
+  }
+
+  public Optional<ImportPosition> findImportPosition() {
+    return Optional.ofNullable(overlay.get(StoredNames.IMPORT_POSITION))
+        .map(ImportPosition::decodePosition);
   }
 
   /** Returns the value of {@link StoredNames#DELIVERY_VERSION}, or 0. */

@@ -19,6 +19,9 @@ final class StoredNames {
   /** The content hash of the import that created the key. It survives a clear. */
   static final String IMPORT_HASH = "\0a";
 
+  /** An encoded {@link ImportPosition}. Feature level 4. */
+  static final String IMPORT_POSITION = "\0ap";
+
   /**
    * Present if a restore created the key, of which its holder may not have heard otherwise. The
    * value is the time of that restore in epoch milliseconds if it was lossy, and otherwise 0 or

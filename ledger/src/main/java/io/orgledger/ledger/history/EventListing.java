@@ -1,9 +1,12 @@
 package io.orgledger.ledger.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.api.Change;
 import io.orgledger.api.ChangeRange;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.HistoryReader;
+import io.orgledger.api.KeyVersion;
 import io.orgledger.api.PastPoint;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
@@ -14,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of an organization's events, in the order in which they were saved. */
@@ -115,9 +119,62 @@ public final class EventListing {
       range = ChangeRange.ofVersionsAfter(start.version).withAfterTime(start.time);
       quantity = start.quantity;
     }
+    ChangeRange bounded = range.withLastVersion(lastVersion);
     return history
-        .scanChanges(org, range.withLastVersion(lastVersion), this::visitChange)
+        .scanChanges(org, bounded, this::visitChange)
+        .exceptionallyCompose(
+            error ->
+                start == null && lastChange == null && checksQuantity() && isGap(error)
+                    ? scanAfterGap(history, org, bounded, error)
+                    : CompletableFuture.failedFuture(error))
         .thenApply(position -> finishPage(lastVersion));
+  }
+
+  private static boolean isGap(Throwable error) {
+    return (error instanceof CompletionException ? error.getCause() : error)
+            instanceof RejectedException rejection
+        && rejection.getCode().equals(ErrorCodes.HISTORY_UNAVAILABLE);
+  }
+
+  /**
+   * The scan starts hours before the invoice's first event, and so can reach an import. That
+   * matters only if it has left unbilled usage of the invoice's meters; {@code gap} then stands.
+   */
+  private CompletableFuture<KeyVersion> scanAfterGap(
+      HistoryReader history, String org, ChangeRange range, Throwable gap) {
+    long[] previousVersion = {0};
+    return history
+        .scanChanges(
+            org,
+            ChangeRange.RETAINED
+                .withAfterTime(range.afterTime())
+                .withLastVersion(range.lastVersion()),
+            first -> {
+              previousVersion[0] = first.getVersion() - 1;
+              return false;
+            })
+        .thenCompose(
+            position ->
+                previousVersion[0] <= range.afterVersion()
+                    ? CompletableFuture.failedFuture(gap)
+                    : PastStates.readState(
+                        history,
+                        org,
+                        PastPoint.ofVersion(previousVersion[0]),
+                        requireNonNull(invoice)::hasUnbilledUsage))
+        .thenCompose(
+            hasUsage ->
+                hasUsage.requireValue()
+                    ? CompletableFuture.failedFuture(gap)
+                    : history.scanChanges(
+                        org,
+                        ChangeRange.ofVersionsAfter(previousVersion[0])
+                            .withLastVersion(range.lastVersion()),
+                        this::visitChange));
+  }
+
+  private boolean checksQuantity() {
+    return invoice != null && filter.from() == null && filter.to() == null;
   }
 
   private boolean visitChange(Change change) {
@@ -140,10 +197,7 @@ public final class EventListing {
       return new Page(
           events, new Cursor(lastChange.getVersion(), lastChange.getTime(), quantity).format());
     }
-    BigDecimal expected =
-        invoice == null || filter.from() != null || filter.to() != null
-            ? null
-            : invoice.getQuantity();
+    BigDecimal expected = checksQuantity() ? requireNonNull(invoice).getQuantity() : null;
     if (expected != null && expected.compareTo(quantity) != 0) {
       throw new RejectedException(
           ErrorCodes.HISTORY_UNAVAILABLE,

@@ -12,6 +12,7 @@ import io.orgledger.ledger.invoice.UsageMoves;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageChanges;
 import io.orgledger.ledger.usage.UsageSum;
 import java.math.BigDecimal;
@@ -273,6 +274,17 @@ final class InvoiceEvents {
       throw InferredCreation.newRefusal(
           taker.invoice, "its record does not show which of several equal lines it has billed");
     }
+  }
+
+  /** Returns whether the state {@code view} has unbilled usage of a meter of the lines. */
+  boolean hasUnbilledUsage(StateView view) {
+    return sums.keySet().stream()
+        .map(meter -> view.get(EntryNames.ofMeter(meter)))
+        .anyMatch(
+            value ->
+                value != null
+                    && (Usage.decodeMeter(value).unbilled().signum() != 0
+                        || UsageChanges.findLatestMillis(value) != Long.MIN_VALUE));
   }
 
   long getVersion() {
