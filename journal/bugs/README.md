@@ -132,6 +132,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After a restore, a late event moved usage between invoices](fixed/ledger/resent-late-event-changes-invoice.md)
 - [An invoice listed too few events, or another invoice's](fixed/ledger/invoice-lists-wrong-events.md)
 - [A restore missed six ways in which a run was replaced](fixed/ledger/restore-misses-replaced-run.md)
+- [The query for unpaid invoices omitted imported ones](fixed/ledger/unpaid-query-omits-imports.md)
+- [Listings failed after a command that recorded and billed usage](fixed/ledger/command-records-and-bills-usage.md)
+- [Reads of the time after an import got 410](fixed/ledger/import-hides-later-times.md)
+- [A new event under an erased id was dropped as a duplicate](fixed/ledger/erased-id-drops-new-event.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)

@@ -2,15 +2,6 @@
 
 Independent testers, all models, showed these on real processes of 0.3.0. No fix has been tried. Each test is an expected failure.
 
-## Wrong answers
-
-An import has no record.
-
-| Symptom | Cause | Test |
-| --- | --- | --- |
-| A first invoice's events get 410 | An import's version is dated at the first takeover | `ImportedHistoryTest` |
-| The manual's query omits imported invoices | An import has no record | `ImportedInvoiceExportTest`, on the query's input |
-
 ## Leaks
 
 | Symptom | Cause | Test |

@@ -4,4 +4,4 @@
 
 **Fix.** The query states its `columns`.
 
-**Test.** None in the build, which has no DuckDB. The tester's two scripts pass with it.
+**Test.** `ImportedInvoiceExportTest.queryOfManualListsUnpaidInvoices` runs the manual's text in DuckDB, which CI installs.

@@ -6,6 +6,7 @@ import io.orgledger.api.FeedRequest;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.KeyPartition;
 import io.orgledger.api.RejectedException;
+import io.orgledger.api.StoreReader;
 import io.orgledger.internal.history.ClusterCursor;
 import io.orgledger.json.ChangeJson;
 import io.orgledger.json.JsonFields;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,15 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeExporter {
   public static final String MANIFEST_SUFFIX = ".manifest";
 
+  /** Follows the name of a manifest. That file lists the organizations that the exports cover. */
+  private static final String ORGS_SUFFIX = ".orgs";
+
   private static final int PAGE_LIMIT = 200_000;
   private static final int MAX_MANIFEST_BYTES = 64 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final HistoryReader history;
+  private final InitialInvoices initialInvoices;
   private final String clusterId;
   private final KeyPartition partition;
   private final Duration stallTimeout;
@@ -50,7 +56,13 @@ public final class ChangeExporter {
 
   /** {@code stallTimeout} ends an export whose archive does not advance, as in a stopped fleet. */
   public ChangeExporter(
-      HistoryReader history, String clusterId, KeyPartition partition, Duration stallTimeout) {
+      HistoryReader history,
+      StoreReader reader,
+      String clusterId,
+      KeyPartition partition,
+      Duration stallTimeout,
+      Consumer<String> problemListener) {
+    initialInvoices = new InitialInvoices(reader, problemListener);
     this.history = history;
     this.clusterId = clusterId;
     this.partition = partition;
@@ -65,22 +77,39 @@ public final class ChangeExporter {
     if (Files.exists(target)) {
       throw new IOException(file + " exists; name a new file");
     }
+    Path previousOrgs = Path.of(previousManifest + ORGS_SUFFIX);
+    // Release 0.3.0 wrote no such file. Without it, the initial invoices are written again.
+    if (previousManifest != null && Files.exists(previousOrgs)) {
+      initialInvoices.addCoveredOrgs(Files.readAllBytes(previousOrgs));
+    }
     Summary summary;
     try (var output = new PartialFile(Path.of(target + PartialFile.PARTIAL_SUFFIX))) {
       FileChannel channel = output.lockChannel().truncate(0);
-      summary = writeChanges(Channels.newOutputStream(channel), cursor, endTime);
+      OutputStream stream = Channels.newOutputStream(channel);
+      summary = writeChanges(stream, cursor, endTime);
+      initialInvoices.writeInvoices(stream, partition, endTime);
       channel.force(/* metaData= */ true);
       output.moveFile(target);
     }
     // Last, so that no later export continues after a file that does not exist.
     Path manifest = Path.of(target + MANIFEST_SUFFIX);
-    try (var output = new PartialFile(Path.of(manifest + PartialFile.PARTIAL_SUFFIX))) {
-      FileChannel channel = output.lockChannel().truncate(0);
-      Channels.newOutputStream(channel).write(formatManifest(summary));
-      channel.force(/* metaData= */ true);
-      output.moveFile(manifest, StandardCopyOption.REPLACE_EXISTING);
-    }
+    replaceFile(Path.of(manifest + ORGS_SUFFIX), initialInvoices.encodeCoveredOrgs());
+    replaceFile(manifest, formatManifest(summary));
     return summary;
+  }
+
+  /** Returns the number of organizations whose initial invoices the export lacks. */
+  public long getOmittedCount() {
+    return initialInvoices.getOmittedCount();
+  }
+
+  private static void replaceFile(Path file, byte[] content) throws IOException {
+    try (var output = new PartialFile(Path.of(file + PartialFile.PARTIAL_SUFFIX))) {
+      FileChannel channel = output.lockChannel().truncate(0);
+      Channels.newOutputStream(channel).write(content);
+      channel.force(/* metaData= */ true);
+      output.moveFile(file, StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   private Summary writeChanges(OutputStream output, @Nullable String cursor, Instant endTime)
@@ -118,6 +147,7 @@ public final class ChangeExporter {
     List<byte[]> segments = new ArrayList<>();
     var json = new JsonWriter(segments::add);
     for (Change change : page.changes()) {
+      initialInvoices.addChange(change);
       ChangeJson.TABULAR.putChange(json.beginObject(), change);
       json.endObject().endLine();
       for (byte[] segment : segments) {

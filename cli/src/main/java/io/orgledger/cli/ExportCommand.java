@@ -125,10 +125,14 @@ final class ExportCommand implements Callable<Integer> {
     // The archive's times have microseconds.
     Instant endTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
     ChangeExporter.Summary summary;
-    try (HistoryReader history = HistoryReader.open(store.getLocation())) {
-      summary =
-          new ChangeExporter(history, clusterId, partition, ARCHIVE_TIMEOUT)
-              .exportChanges(file, previousManifest, endTime);
+    long omittedCount;
+    try (HistoryReader history = HistoryReader.open(store.getLocation());
+        StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings())) {
+      var exporter =
+          new ChangeExporter(
+              history, reader, clusterId, partition, ARCHIVE_TIMEOUT, backup::onProblem);
+      summary = exporter.exportChanges(file, previousManifest, endTime);
+      omittedCount = exporter.getOmittedCount();
     } catch (CompletionException e) {
       if (e.getCause() instanceof RejectedException rejection) {
         throw new IOException("cannot continue the feed: " + rejection.getMessage(), e);
@@ -148,6 +152,6 @@ final class ExportCommand implements Callable<Integer> {
             .put("complete_until", summary.completeTime().toString())
             .put("manifest", file + ChangeExporter.MANIFEST_SUFFIX),
         backup.jsonRequested);
-    return ExitCode.OK;
+    return omittedCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

@@ -69,6 +69,29 @@ public enum ChangeJson {
         .putObjects("entries", difference.entries(), this::putEntry);
   }
 
+  /** Writes {@code invoices} with the members of a change, at version 0. */
+  public void putInitialInvoices(
+      JsonWriter json, String org, Instant time, List<Invoice> invoices) {
+    json.putText("org", org)
+        .putNumber("round", 0)
+        .putNumber("version", 0)
+        .putText("time", formatTime(time))
+        .putText("operation", null)
+        .putText("request_id", null)
+        .putText("rejection", null)
+        .putBoolean("erased", false)
+        .putJson("undone_versions", "[]")
+        .putText("event", null)
+        .putJson("meters", "[]")
+        .putObjects(
+            "invoices",
+            invoices,
+            (element, invoice) ->
+                putInvoice(element, new Difference.Item<>(invoice.getId(), null, invoice)))
+        .putJson("jobs", "[]")
+        .putJson("entries", "[]");
+  }
+
   public void putEvent(JsonWriter json, RecordedEvent recorded) {
     UsageEvent event = recorded.event();
     json.putText("id", recorded.id())
