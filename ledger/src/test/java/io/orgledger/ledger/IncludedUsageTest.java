@@ -22,8 +22,12 @@ import io.orgledger.ledger.usage.UsageEvent;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +63,17 @@ class IncludedUsageTest {
             return Usage.RECORD.execute(transaction, event);
           });
 
+  private static final Command<List<UsageEvent>, Empty> RECORD_EVENTS =
+      Command.of(
+          "app.record_all",
+          1,
+          Codec.of(IncludedUsageTest::encodeEvents, IncludedUsageTest::decodeEvents),
+          Codec.EMPTY,
+          (transaction, events) -> {
+            events.forEach(event -> Usage.RECORD.execute(transaction, event));
+            return Empty.INSTANCE;
+          });
+
   private final InMemoryCluster cluster =
       InMemoryCluster.start(
           Application.newBuilder()
@@ -66,6 +81,7 @@ class IncludedUsageTest {
               .addCommand(RECORD_USAGE)
               .addCommand(RECORD_AND_BILL_USAGE)
               .addCommand(RECORD_AROUND_INVOICE)
+              .addCommand(RECORD_EVENTS)
               .build(),
           1);
 
@@ -97,6 +113,35 @@ class IncludedUsageTest {
     assertThat(listEvents()).isEqualTo(events);
   }
 
+  /** The first command has events of one quarter hour in descending order, and a sum of 0. */
+  @Test
+  void listsEachEventOfOneCommand() {
+    Instant end = Instant.now().truncatedTo(DAYS).minus(9, DAYS);
+    List<UsageEvent> events =
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(
+                index -> UsageEvent.of("api", index % 2 == 0 ? 1 : -1, end.minusSeconds(index)))
+            .toList();
+
+    runCommand(RECORD_EVENTS, events);
+    runCommand(RECORD_EVENTS, events.subList(0, 17));
+
+    assertThat(listEvents())
+        .isEqualTo(Stream.concat(events.stream(), events.stream().limit(17)).toList());
+  }
+
+  @Test
+  void infersUsageThatOneCommandHasMovedBelowFeatureLevel4() {
+    cluster.setFeatureLevel(3);
+    Instant time = Instant.now().truncatedTo(DAYS).minus(9, DAYS);
+    List<UsageEvent> events =
+        List.of(UsageEvent.of("api", -40, time), UsageEvent.of("api", 40, time.plus(1, DAYS)));
+
+    runCommand(RECORD_EVENTS, events);
+
+    assertThat(listEvents()).isEqualTo(events);
+  }
+
   @Test
   void listsUsageThatItsOwnCommandHasBilled() {
     var event = UsageEvent.of("api", 1, Instant.now().truncatedTo(DAYS).minus(9, DAYS));
@@ -113,8 +158,21 @@ class IncludedUsageTest {
     runCommand(RECORD_AROUND_INVOICE, event);
     runCommand(Invoices.CREATE, createInvoiceRequest("later", event.timestamp().plus(1, DAYS)));
 
-    assertThat(listEvents("invoice")).containsExactly(UsageEvent.of("api", 2, event.timestamp()));
+    assertThat(listEvents("invoice")).containsExactly(event, event);
     assertThat(listEvents("later")).containsExactly(event);
+  }
+
+  private static byte[] encodeEvents(List<UsageEvent> events) {
+    return Codec.STRING.encode(
+        events.stream()
+            .map(event -> HexFormat.of().formatHex(Usage.RECORD.getInputCodec().encode(event)))
+            .collect(Collectors.joining(" ")));
+  }
+
+  private static List<UsageEvent> decodeEvents(byte[] bytes) {
+    return Stream.of(Codec.STRING.decode(bytes).split(" ", -1))
+        .map(text -> Usage.RECORD.getInputCodec().decode(HexFormat.of().parseHex(text)))
+        .toList();
   }
 
   private static InvoiceRequest createInvoiceRequest(String id, Instant usageBefore) {

@@ -10,7 +10,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
-import io.orgledger.ledger.proto.IncludedSums;
+import io.orgledger.ledger.proto.IncludedEvents;
 import io.orgledger.ledger.proto.Job;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.usage.IncludedUsage;
@@ -92,6 +92,11 @@ public final class RecordedEvents {
     }
     List<RecordedEvent> events = new ArrayList<>();
     List<EntryChange> entries = change.listEntries();
+    IncludedUsage.listEvents(entries)
+        .forEach(included -> events.add(convertEvent(included, change.getVersion())));
+    if (!events.isEmpty()) {
+      return events;
+    }
     Map<String, EntryChange> entriesByName = new HashMap<>();
     entries.forEach(entry -> entriesByName.put(entry.name(), entry));
     String prefix = NAMESPACE.qualifyName(EntryNames.METER_PREFIX);
@@ -99,11 +104,6 @@ public final class RecordedEvents {
       byte[] newValue = entry.newValue();
       if (newValue != null && entry.name().startsWith(prefix)) {
         String meter = entry.name().substring(prefix.length());
-        List<IncludedSums.Sum> sums = IncludedUsage.findSums(meter, entriesByName);
-        if (sums != null) {
-          sums.forEach(sum -> events.add(convertSum(meter, sum, change.getVersion())));
-          continue;
-        }
         byte[] oldValue =
             entry.oldValue() != null ? entry.oldValue() : findOldMeter(entries, meter);
         List<UsageEvent> included =
@@ -125,10 +125,11 @@ public final class RecordedEvents {
     return events;
   }
 
-  private static RecordedEvent convertSum(String meter, IncludedSums.Sum sum, long version) {
-    Instant time = Instant.ofEpochMilli(sum.getLatestMillis());
-    var event = new UsageEvent(meter, new BigDecimal(sum.getQuantity()), time, 0);
-    return new RecordedEvent(null, event, version, sum.getLastInvoiceNumber());
+  private static RecordedEvent convertEvent(IncludedEvents.Event included, long version) {
+    Instant time = Instant.ofEpochMilli(included.getTimestampMillis());
+    var event =
+        new UsageEvent(included.getMeter(), new BigDecimal(included.getQuantity()), time, 0);
+    return new RecordedEvent(null, event, version, included.getLastInvoiceNumber());
   }
 
   /** The first write of a meter of format 1 deletes its entry outside the namespace. */

@@ -54,8 +54,8 @@ public final class EntryNames {
   /** Followed by a meter. The value is an {@code UndonePeriods}. */
   public static final String UNDONE_PERIODS_PREFIX = "ox";
 
-  /** Followed by a meter. The value is an {@code IncludedSums}. */
-  public static final String INCLUDED_SUMS_PREFIX = "oz";
+  /** Followed by an index in 8 hexadecimal digits. The value is an {@code IncludedEvents}. */
+  public static final String INCLUDED_EVENTS_PREFIX = "oz";
 
   /** See {@link #ofRemovedInvoice}. */
   public static final String REMOVED_INVOICE_PREFIX = "oy";

@@ -1,30 +1,32 @@
 package io.orgledger.ledger.usage;
 
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
+import static java.util.Objects.requireNonNull;
 
 import io.orgledger.api.Codec;
 import io.orgledger.api.EntryChange;
 import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.Transaction;
-import io.orgledger.ledger.proto.IncludedSums;
-import io.orgledger.ledger.proto.IncludedSums.Sum;
+import io.orgledger.ledger.proto.IncludedEvents;
+import io.orgledger.ledger.proto.IncludedEvents.Event;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.Decimals;
-import io.orgledger.ledger.value.Timestamps;
-import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the usage of an application's own command into its change record. The meter's entries do not
- * show that usage if the same write bills it.
+ * Puts the events of an application's own command into its change record. The meters' entries show
+ * only their sums for each quarter hour, and not even those if the same write bills them.
  */
 public final class IncludedUsage {
-  private static final Codec<IncludedSums> CODEC = Codecs.of(IncludedSums::parseFrom);
+  private static final Codec<IncludedEvents> CODEC = Codecs.of(IncludedEvents::parseFrom);
   private static final int MIN_FEATURE_LEVEL = 4;
+
+  /** Bounds what each event rewrites. The next write overwrites these entries. */
+  private static final int ENTRY_EVENT_COUNT = 16;
 
   /** The records of these commands show their event. Their classes depend on this package. */
   private static final Set<String> LEDGER_COMMAND_NAMES =
@@ -38,44 +40,42 @@ public final class IncludedUsage {
         || transaction instanceof ImportTransaction) {
       return;
     }
-    String name = EntryNames.INCLUDED_SUMS_PREFIX + event.meter();
-    IncludedSums stored = transaction.get(name, CODEC);
-    IncludedSums.Builder included =
-        stored != null && stored.getVersion() == transaction.getVersion()
-            ? stored.toBuilder()
-            : IncludedSums.newBuilder().setVersion(transaction.getVersion());
-    long invoiceNumber = transaction.getLong(EntryNames.LAST_INVOICE_NUMBER);
-    long millis = event.timestamp().toEpochMilli();
-    Sum.Builder sum =
-        included.getSumsBuilderList().stream()
-            .filter(
-                other ->
-                    other.getLastInvoiceNumber() == invoiceNumber
-                        && Timestamps.toQuarterHour(other.getLatestMillis())
-                            == Timestamps.toQuarterHour(millis))
-            .findAny()
-            .orElseGet(
-                () ->
-                    included
-                        .addSumsBuilder()
-                        .setLastInvoiceNumber(invoiceNumber)
-                        .setLatestMillis(millis)
-                        .setQuantity("0"));
-    sum.setLatestMillis(Math.max(sum.getLatestMillis(), millis))
-        .setQuantity(
-            Decimals.formatDecimal(new BigDecimal(sum.getQuantity()).add(event.quantity())));
+    IncludedEvents first = transaction.get(getName(0), CODEC);
+    if (first == null || first.getVersion() != transaction.getVersion()) {
+      first = IncludedEvents.newBuilder().setVersion(transaction.getVersion()).build();
+    }
+    int index = first.getEventCount();
+    transaction.put(getName(0), CODEC, first.toBuilder().setEventCount(index + 1).build());
+    String name = getName(index / ENTRY_EVENT_COUNT);
+    IncludedEvents.Builder included =
+        index > 0 && index % ENTRY_EVENT_COUNT == 0
+            ? IncludedEvents.newBuilder()
+            : requireNonNull(transaction.get(name, CODEC)).toBuilder();
+    included
+        .addEventsBuilder()
+        .setMeter(event.meter())
+        .setTimestampMillis(event.timestamp().toEpochMilli())
+        .setQuantity(Decimals.formatDecimal(event.quantity()))
+        .setLastInvoiceNumber(transaction.getLong(EntryNames.LAST_INVOICE_NUMBER));
+    // Gives the change record the old value, which a restore needs.
+    transaction.get(name);
     transaction.put(name, CODEC, included.build());
   }
 
-  /**
-   * Returns the recorded usage of {@code meter} in one write, or null if it has none.
-   *
-   * @param entriesByName all changes of the write, by their qualified names
-   */
-  public static @Nullable List<Sum> findSums(String meter, Map<String, EntryChange> entriesByName) {
-    EntryChange entry =
-        entriesByName.get(NAMESPACE.qualifyName(EntryNames.INCLUDED_SUMS_PREFIX + meter));
-    byte[] value = entry == null ? null : entry.newValue();
-    return value == null ? null : CODEC.decode(value).getSumsList();
+  /** Returns the events in the {@code entries} of one write; none below feature level 4. */
+  public static List<Event> listEvents(List<EntryChange> entries) {
+    String prefix = NAMESPACE.qualifyName(EntryNames.INCLUDED_EVENTS_PREFIX);
+    List<Event> events = new ArrayList<>();
+    for (EntryChange entry : entries) {
+      byte[] value = entry.newValue();
+      if (value != null && entry.name().startsWith(prefix)) {
+        events.addAll(CODEC.decode(value).getEventsList());
+      }
+    }
+    return events;
+  }
+
+  private static String getName(int entryIndex) {
+    return EntryNames.INCLUDED_EVENTS_PREFIX + HexFormat.of().toHexDigits(entryIndex);
   }
 }

@@ -29,8 +29,9 @@ public final class UsageChanges {
   }
 
   /**
-   * Returns the usage that a command which includes {@link Usage#RECORD} has added to a meter, as
-   * one event for each quarter hour. Returns null if the entries do not show all their times.
+   * Returns the usage that a command which includes {@link Usage#RECORD} has added to a meter below
+   * feature level 4, as one event for each quarter hour. Returns null if the entries do not show
+   * all their times.
    *
    * @param oldValue that of the meter's entry, or null for a new meter
    * @param entriesByName all changes of the write, by their qualified names
@@ -44,7 +45,8 @@ public final class UsageChanges {
     MeterEntry after = MeterEntry.decode(newValue);
     BigDecimal remainder = after.getTotal().subtract(before.getTotal());
     List<UsageEvent> events = new ArrayList<>();
-    if (remainder.signum() == 0) {
+    if (remainder.signum() == 0 && after.getUnbilled().compareTo(before.getUnbilled()) != 0) {
+      // An invoice or a void.
       return events;
     }
     List<Slot> oldSlots = new ArrayList<>(before.getSlots());
