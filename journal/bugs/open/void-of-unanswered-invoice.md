@@ -14,6 +14,8 @@ The commands have new names, with the old ones as aliases, so an old holder refu
 | Option, compared on paper | Why not |
 | --- | --- |
 | The next invoice inherits the id | A replacement and an unrelated invoice are the same request. An unrelated one would be `paid` by the cached answer, without a charge |
+| Send a cancellation, and collect the replacement after its answer | It needs a new webhook type in every receiver. One that answers 2xx to unknown types would confirm a block that it has not made, and one that refuses them would prevent every void |
+| Refuse the void until 5 minutes after the last attempt, the usual tolerance for `webhook-timestamp` | It stops only a request that has not reached the receiver. One that waits inside the receiver or the provider still charges |
 | No confirmation | An invoice whose receiver always fails, or answers another amount, could never be voided, and a wrong invoice would have to be charged first |
 
 No fix exists in the ledger. Take two histories with the same requests and no answer: in one the attempt was lost, in the other it is delayed beyond any chosen time.

@@ -29,8 +29,11 @@ No rule that sees only the old and the new definition can keep all three and add
 
 So two edits can equal the combined one only if a single edit or the restore is wrong. On real processes, a restore that sent the combined edit had its next run a day later than the original cluster, and one that sent both edits did not.
 
-**Test.** `JobInvoiceTest.keepsRunsAcrossEditsThatEndAtOriginalDefinition` and the two cycle tests of `JobPeriodPropertyTest`. `JobInvoiceTest.givesTwoEditsTheEffectOfOneCombinedEdit` is an expected failure
+**Second fix.** At feature level 4, such a second edit gets `confirmation_required` unless a run separates the two. The caller can edit back and send one edit, so an accepted sequence of moves has the shift of the direct edit.
+An edit in the pause of a restore is accepted, by step 2. That costs a refusal where 0.3.0 applied the edit.
+
+**Test.** `JobInvoiceTest.keepsRunsAcrossEditsThatEndAtOriginalDefinition` and the two cycle tests of `JobPeriodPropertyTest`. For the second fix, `refusesSecondEditThatDiffersFromOneCombinedEdit` and `givesAcceptedEditsTheNextRunOfOneCombinedEdit`.
 
 **Redoing edits.** A tester, a model, made two such edits, undid both in one, and redid both in one. The job got the run count of the combined edit: 101 or 103 instead of 102.
 Without the history, the errors of the last two edits cancelled. Keeping the undone schedules fixes that, but then an unrelated edit to one of them, months later, adds or drops a run.
-The two cases can have the same sequence of definitions, which is all that a restore repeats, so this stays part of the open bug.
+The two cases can have the same sequence of definitions, which is all that a restore repeats, so it remains possible in a restore, or if runs separate the edits. Otherwise the second fix refuses the second edit.

@@ -32,6 +32,7 @@ final class JobEdit {
   private final ScheduleHistory history;
   private final Instant now;
   private final boolean cancelled;
+  private boolean refusesAmbiguity;
 
   JobEdit(Job previous, JobDefinition definition, Instant now) {
     job = previous.toBuilder();
@@ -42,6 +43,12 @@ final class JobEdit {
     history = new ScheduleHistory(previous, definition);
     this.now = now;
     cancelled = previous.getStatus() == WorkStatus.WORK_STATUS_CANCELLED;
+  }
+
+  /** Sets whether to refuse a run more or fewer than one edit since the last run would give. */
+  JobEdit setRefusesAmbiguity(boolean refusesAmbiguity) {
+    this.refusesAmbiguity = refusesAmbiguity;
+    return this;
   }
 
   /** Returns the edited job. {@code failed} says that its next run has failed. */
@@ -79,12 +86,24 @@ final class JobEdit {
         caughtUp.hasLastRunAtMillis() && !hasCancelledRuns
             ? periodShift
             : scheduleShift.orElse(null);
+    if (refusesAmbiguity && runShift != null) {
+      history
+          .findDivergingSchedule(runShift, getLastRun(caughtUp), now)
+          .ifPresent(JobEdit::refuseAmbiguousEdit);
+    }
     JobPeriods.updateMapping(job, newDefinition, periodShift, now);
     job.clearScheduleHistory()
         .addAllScheduleHistory(history.listRecords(periodShift, getLastRun(caughtUp), oldNextRun));
     Optional<Instant> firstRun = findFirstRun(caughtUp, oldNextRun, runShift);
     job.setDefinition(newDefinition).setUpdatedAtMillis(now.toEpochMilli());
     return JobRuns.setDefinitionRun(job, firstRun);
+  }
+
+  private static void refuseAmbiguousEdit(JobDefinition former) {
+    throw new RejectedException(
+        Rejections.CONFIRMATION_REQUIRED,
+        "this edit would give one run more or fewer than a direct edit from cron \"%s\" with timezone \"%s\", which was replaced since the last run: put that schedule again and then this one, or repeat this edit after the next run"
+            .formatted(former.getCron(), former.getTimezone()));
   }
 
   /** A cancellation and an edit of the action set the update time too, but keep the schedule. */

@@ -99,6 +99,9 @@ public final class Jobs {
   /** Bounds the write of {@link #alignTimers}. */
   private static final int MAX_ALIGNED_TIMER_COUNT = 1_000;
 
+  /** Below it, the answer to an edit would depend on the holder's release. */
+  private static final int AMBIGUITY_FEATURE_LEVEL = 4;
+
   private Jobs() {}
 
   /**
@@ -191,8 +194,14 @@ public final class Jobs {
     if (timer != null) {
       alignTimers(transaction, timer, previous);
     }
+    // The source of a repeated edit may have had a run since the previous one.
+    boolean refusesAmbiguity =
+        transaction.getFeatureLevel() >= AMBIGUITY_FEATURE_LEVEL
+            && !RepeatedEdits.mayBeRepeated(transaction, previous);
     Job.Builder edited =
-        new JobEdit(previous, definition, getEditTime(previous, now)).apply(failed);
+        new JobEdit(previous, definition, getEditTime(previous, now))
+            .setRefusesAmbiguity(refusesAmbiguity)
+            .apply(failed);
     RepeatedEdits.recordEdit(transaction, previous, edited);
     RunClaimStore.openClaims(transaction, previous).applyEdit(edited.build());
     return storeJob(transaction, edited);

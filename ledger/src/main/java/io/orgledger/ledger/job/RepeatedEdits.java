@@ -34,10 +34,8 @@ public final class RepeatedEdits {
 
   /** Adds the schedule of {@code edited} to its runs that were not due in the restored job. */
   static void recordEdit(Transaction transaction, Job previous, Job.Builder edited) {
-    if (!transaction.isPaused()
-        || transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL
-        || !(isImported(transaction, previous)
-            || JobRestores.isUnconfirmed(transaction, previous.getDefinition().getId()))) {
+    if (transaction.getFeatureLevel() < RunClaimStore.MIN_FEATURE_LEVEL
+        || !mayBeRepeated(transaction, previous)) {
       return;
     }
     long firstAddedMillis =
@@ -55,6 +53,13 @@ public final class RepeatedEdits {
             "schedules");
       }
     }
+  }
+
+  /** Returns whether an edit of {@code job} may repeat one that a restore has lost or undone. */
+  static boolean mayBeRepeated(Transaction transaction, Job job) {
+    return transaction.isPaused()
+        && (isImported(transaction, job)
+            || JobRestores.isUnconfirmed(transaction, job.getDefinition().getId()));
   }
 
   private static boolean isImported(Transaction transaction, Job job) {

@@ -62,15 +62,45 @@ final class ScheduleHistory {
         : Optional.empty();
   }
 
+  /**
+   * Returns a schedule since {@code lastRun} from which a direct edit would move the runs by
+   * another distance than the edits since and this one, whose own distance is {@code shift}.
+   */
+  Optional<JobDefinition> findDivergingSchedule(Duration shift, Instant lastRun, Instant now) {
+    var edited = new JobSchedule(newRecord.getSchedule());
+    Duration totalShift = shift;
+    for (ScheduleRecord record :
+        matchIndex >= 0 || keepsSchedule ? List.<ScheduleRecord>of() : formerRecords) {
+      if (!record.hasShiftMinutes() || !getLastRun(record).equals(lastRun)) {
+        break;
+      }
+      totalShift = totalShift.minusMinutes(record.getShiftMinutes());
+      var former = new JobSchedule(record.getSchedule());
+      Duration directShift =
+          former
+              .findZoneShift(edited, now)
+              .or(() -> former.findTimeOfDayShift(edited))
+              .orElse(totalShift);
+      if (!directShift.equals(totalShift)) {
+        return Optional.of(record.getSchedule());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Instant getLastRun(ScheduleRecord record) {
+    return record.hasLastRunMillis()
+        ? Instant.ofEpochMilli(record.getLastRunMillis())
+        : Instant.MIN;
+  }
+
   /** Returns the next run that the new schedule had, if {@code lastRun} was the last run then. */
   Optional<Instant> findReplacedRun(Instant lastRun) {
     if (matchIndex < 0) {
       return Optional.empty();
     }
     ScheduleRecord match = formerRecords.get(matchIndex);
-    Instant recordedLastRun =
-        match.hasLastRunMillis() ? Instant.ofEpochMilli(match.getLastRunMillis()) : Instant.MIN;
-    return match.hasNextRunMillis() && recordedLastRun.equals(lastRun)
+    return match.hasNextRunMillis() && getLastRun(match).equals(lastRun)
         ? Optional.of(Instant.ofEpochMilli(match.getNextRunMillis()))
         : Optional.empty();
   }

@@ -4,9 +4,12 @@ import static io.orgledger.ledger.job.JobFixture.parseTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orgledger.api.RejectedException;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.JobDefinition;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,18 +123,76 @@ class JobInvoiceTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the next run after one combined edit")
-  void givesTwoEditsTheEffectOfOneCombinedEdit() {
+  void refusesSecondEditThatDiffersFromOneCombinedEdit() {
+    state.featureLevel = 4;
     state.putJob("0 0 * * *", "UTC", 1);
     state.fireUntil(1);
     JobState combined = state.exportState();
     state.putJob("0 19 * * *", "America/New_York", 1);
-    state.putJob("0 18 * * *", "America/New_York", 1);
     combined.putJob("0 18 * * *", "America/New_York", 1);
 
+    assertThatThrownBy(() -> state.putJob("0 18 * * *", "America/New_York", 1))
+        .hasMessageContaining("a direct edit from cron \"0 0 * * *\"");
+
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.putJob("0 18 * * *", "America/New_York", 1);
     assertThat(state.getJob().getNextRunAtMillis())
         .as("the next run after one combined edit")
         .isEqualTo(combined.getJob().getNextRunAtMillis());
+  }
+
+  @Test
+  void acceptsSecondEditAfterRunAndItsRepetitionInRestore() {
+    state.featureLevel = 4;
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.fireUntil(1);
+    JobState repeated = state.exportState();
+    repeated.lossyRestoreTime = repeated.time;
+    state.putJob("0 19 * * *", "America/New_York", 1);
+    state.fireUntil(2);
+    state.putJob("0 18 * * *", "America/New_York", 1);
+
+    repeated.putJob("0 19 * * *", "America/New_York", 1);
+    repeated.putJob("0 18 * * *", "America/New_York", 1);
+    repeated.fireUntil(2);
+
+    assertThat(repeated.getJob().getNextRunAtMillis())
+        .isEqualTo(state.getJob().getNextRunAtMillis());
+  }
+
+  @Test
+  void givesAcceptedEditsTheNextRunOfOneCombinedEdit() {
+    List<String> zones = List.of("UTC", "America/New_York", "Asia/Tokyo");
+    int refusalCount = 0;
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new SplittableRandom(seed);
+      var edited = new JobState(state.time);
+      edited.featureLevel = 4;
+      edited.putJob("0 0 * * *", "UTC", 1);
+      edited.fireUntil(1);
+      JobState combined = edited.exportState();
+      // Midnight in UTC is 19:00 and 09:00 in the other zones.
+      List<Integer> hours = List.of(0, 9, 18, 19);
+      for (int count = random.nextInt(2, 5); count > 0; count--) {
+        try {
+          edited.putJob(
+              "0 %d * * *".formatted(hours.get(random.nextInt(4))),
+              zones.get(random.nextInt(3)),
+              1);
+        } catch (RejectedException e) {
+          refusalCount++;
+        }
+      }
+      JobDefinition last = edited.getJob().getDefinition();
+      combined.putJob(last.getCron(), last.getTimezone(), 1);
+      edited.fireUntil(4);
+      combined.fireUntil(4);
+
+      assertThat(edited.time)
+          .as("the time of the fourth run with seed %d", seed)
+          .isEqualTo(combined.time);
+    }
+    assertThat(refusalCount).isBetween(1, 300);
   }
 
   @Test
