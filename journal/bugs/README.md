@@ -132,6 +132,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After a restore, a late event moved usage between invoices](fixed/ledger/resent-late-event-changes-invoice.md)
 - [An invoice listed too few events, or another invoice's](fixed/ledger/invoice-lists-wrong-events.md)
 - [A restore missed six ways in which a run was replaced](fixed/ledger/restore-misses-replaced-run.md)
+- [Many conditions, or many overlapping invoices, made a request fail](fixed/ledger/large-requests-fail.md)
 - [The query for unpaid invoices omitted imported ones](fixed/ledger/unpaid-query-omits-imports.md)
 - [Listings failed after a command that recorded and billed usage](fixed/ledger/command-records-and-bills-usage.md)
 - [Reads of the time after an import got 410](fixed/ledger/import-hides-later-times.md)

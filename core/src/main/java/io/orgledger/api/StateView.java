@@ -81,6 +81,11 @@ public interface StateView {
    */
   void prefetch(List<String> names);
 
+  /** Like {@link #prefetch}, and also loads the large values, which have pages of their own. */
+  default void prefetchValues(List<String> names) {
+    prefetch(names);
+  }
+
   /** Returns the first {@code limit} entries of {@code range}, in ascending order. */
   List<Entry> scan(NameRange range, int limit);
 

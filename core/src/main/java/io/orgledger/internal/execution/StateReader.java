@@ -18,6 +18,7 @@ import io.orgledger.api.Timer;
 import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.execution.ScheduledItems.Item;
 import io.orgledger.internal.page.Direction;
+import io.orgledger.internal.page.PageMissException;
 import io.orgledger.internal.page.PagePins;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.proto.StoredTimer;
@@ -115,6 +116,21 @@ public class StateReader implements StateView {
   @Override
   public void prefetch(List<String> names) {
     entries.prefetch(namespace, names);
+  }
+
+  @Override
+  public void prefetchValues(List<String> names) {
+    PageMissException miss = null;
+    for (String name : names) {
+      try {
+        entries.get(namespace, name);
+      } catch (PageMissException e) {
+        miss = e;
+      }
+    }
+    if (miss != null) {
+      throw miss;
+    }
   }
 
   @Override

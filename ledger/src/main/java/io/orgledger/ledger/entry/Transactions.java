@@ -142,6 +142,10 @@ public final class Transactions {
     checkStructure(request);
     List<String> replacedNames = listReplacedNames(request);
     transaction.prefetch(listReadNames(request, replacedNames));
+    transaction.prefetchValues(
+        request.getConditionsList().stream()
+            .map(condition -> EntryNames.ofApplicationEntry(condition.getName()))
+            .toList());
     RejectedException failure = findFailedCondition(transaction, request.getConditionsList());
     if (failure == null) {
       readOldValues(transaction, replacedNames);

@@ -27,10 +27,14 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which events are behind the lines of an invoice. */
 final class InvoiceEvents {
+  /** The history reader refuses reads beyond its limit, which all callers share. */
+  private static final int MAX_CONCURRENT_READ_COUNT = 32;
+
   final ScanContext context;
 
   /** The version that created the invoice, or 0 if no line is selected. */
@@ -198,8 +202,27 @@ final class InvoiceEvents {
 
   private static CompletableFuture<List<InferredCreation>> readCreations(
       HistoryReader history, String org, Candidates candidates) {
+    List<Invoice> invoices = candidates.unrecorded;
+    CompletableFuture<List<InferredCreation>> creations =
+        CompletableFuture.completedFuture(List.of());
+    for (int start = 0; start < invoices.size(); start += MAX_CONCURRENT_READ_COUNT) {
+      List<Invoice> batch =
+          invoices.subList(start, Math.min(invoices.size(), start + MAX_CONCURRENT_READ_COUNT));
+      creations =
+          creations.thenCompose(earlier -> addCreations(history, org, candidates, batch, earlier));
+    }
+    return creations;
+  }
+
+  /** Returns {@code earlier} and the creations of {@code batch}, in the order of their versions. */
+  private static CompletableFuture<List<InferredCreation>> addCreations(
+      HistoryReader history,
+      String org,
+      Candidates candidates,
+      List<Invoice> batch,
+      List<InferredCreation> earlier) {
     List<CompletableFuture<InferredCreation>> reads =
-        candidates.unrecorded.stream()
+        batch.stream()
             .map(
                 invoice ->
                     InferredCreation.readCreation(history, org, invoice, candidates.sums.keySet()))
@@ -207,8 +230,7 @@ final class InvoiceEvents {
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             unused ->
-                reads.stream()
-                    .map(CompletableFuture::join)
+                Stream.concat(earlier.stream(), reads.stream().map(CompletableFuture::join))
                     .sorted(Comparator.comparingLong(creation -> creation.version))
                     .toList());
   }

@@ -127,7 +127,11 @@ class ErasureScenarioTest {
 
     for (ClientWrite write : writes) {
       Call retry = scenario.sendWrite(b, write);
-      assertThat(retry.getStatus()).isEqualTo(Status.STATUS_DUPLICATE);
+      assertThat(retry.getStatus())
+          .isEqualTo(
+              write.requestId().timestampMillis() == null
+                  ? Status.STATUS_DUPLICATE
+                  : Status.STATUS_REJECTED);
       assertThat(retry.getResponse().getErrorCode()).isEqualTo(ErrorCodes.ERASED);
     }
     assertThat(scenario.audit.getSavedVersion(KEY)).isEqualTo(erasedVersion);
