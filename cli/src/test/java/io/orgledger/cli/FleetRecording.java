@@ -90,13 +90,24 @@ record FleetRecording(
   /** Repeats every write, and requires the first answer, including its version. */
   void verifyRetries(URI url) throws IOException, InterruptedException {
     for (String batch : eventBatches) {
-      assertThat(postEvents(url, batch)).containsOnly("duplicate");
+      assertThat(Exchange.send(url, "POST", "/v1/events", "", batch).answer().path("results"))
+          .isNotEmpty()
+          .allMatch(FleetRecording::isRecognized);
     }
     for (Exchange write : writes) {
       assertThat(write.repeatRequest(url).answer().path("version"))
           .as("version of " + write.path())
           .isEqualTo(write.answer().path("version"));
     }
+  }
+
+  /**
+   * An earlier release, or its export, answers the event of an erased organization as a duplicate.
+   */
+  private static boolean isRecognized(JsonNode result) {
+    return result.path("status").asText().equals("duplicate")
+        || (result.path("org").asText().startsWith("erased")
+            && result.at("/error/code").asText().equals("erased"));
   }
 
   /** Asserts that {@code actual} equals {@code expected}, apart from new and volatile members. */

@@ -149,8 +149,8 @@ class LedgerServerTest {
       assertThat(
               api.sendRequest("POST", "/v1/events", events)
                   .expectStatus(200)
-                  .findValuesAsText("status"))
-          .containsExactly("duplicate");
+                  .findValuesAsText("code"))
+          .containsExactly("erased");
       for (String list : List.of("invoices", "deliveries")) {
         assertThat(api.getJson("/v1/orgs/a/" + list).get(list)).isEmpty();
       }
