@@ -23,6 +23,9 @@ byte write_time[2];
 bool is_saved[2], is_in_root[2];
 bool is_in_head, is_head_pending, is_listed;
 
+/* The head put has taken so long that log 0 may close the time of its record. */
+bool is_head_expired;
+
 /* Interval objects: the closed time of each log, its end marker, and which writes the objects of log i have, with their times. */
 byte closed_time[2];
 bool has_end_marker[2];
@@ -56,7 +59,17 @@ proctype first_holder() {
     atomic { log_state[0] == OPEN -> is_saved[0] = true }
   :: /* A head saves the write, and the acquire logs its record. */
     is_head_pending = true;
+    if :: is_head_expired = true :: skip fi;
     atomic { write_time[1] == 0 && !is_carried -> is_in_head = true; is_saved[0] = true };
+    if
+#ifndef MUTANT_ACQUIRES_EXPIRED_HEAD
+    :: is_head_expired ->
+      atomic { write_time[1] == 0 && !is_carried -> take_time(0, write_time[0], write_time[0]); is_head_expired = false }
+    :: else
+#else
+    :: skip
+#endif
+    fi;
     if
     :: atomic { log_state[0] == OPEN -> is_in_root[0] = true; is_listed = true; is_head_pending = false }
 #ifdef MUTANT_CHECKPOINT_BEFORE_ACQUIRE
@@ -110,7 +123,7 @@ proctype interval_writer(byte log) {
       has_write = has_write && is_saved[log];
 #endif
       if
-      :: write_time[log] != 0 && !has_write && archived_time[log] == 0 &&
+      :: write_time[log] != 0 && !has_write && archived_time[log] == 0 && !(log == 0 && is_head_expired) &&
 #ifdef MUTANT_CLOSES_PENDING_HEAD
         !(log == 0 && is_head_pending) &&
 #endif

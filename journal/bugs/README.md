@@ -7,6 +7,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
+- [One log that closes no time blocks all erasures (open)](open/stalled-log-blocks-erasures.md)
 - [A duplicated put stores erased content again, until the last sweep](open/duplicated-upload-after-erasure.md)
 - [A half-closed HTTP connection gets no answer (open)](open/half-closed-connection.md)
 - [A command that halts the JVM stops every holder (open)](open/halting-command-stops-every-holder.md)
@@ -16,7 +17,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Two kills quarantined a correct operation for good](open/kills-quarantine-correct-operation.md)
 - [A replica that lost its large store packets kept its keys](open/large-packets-keep-keys.md)
 - [Each retry of a write that a proxy refused sealed a replica](open/late-413-seals-replicas.md)
-- [Interval objects accumulate if the store lists slowly (open)](open/interval-objects-accumulate.md)
 - [Seeds that have failed](open/seeds-that-fail.md)
 - [Latency at 400 replicas with HTTP and Zipf keys](open/latency-at-400-replicas.md)
 - [1,000 replicas do not start together (open)](open/thousand-replicas-do-not-start.md)

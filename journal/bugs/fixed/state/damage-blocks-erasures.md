@@ -8,6 +8,6 @@
 A sealed log with damaged runs is archived from its root, if the intact parts show that each of those writes was saved. An erasure skips a sealed log that has no record of its key, and searches the bytes of a damaged run for the key's name.
 Nothing of such a log is deleted, so it can still be repaired.
 
-**Still blocked.** The erasures of the keys that the damaged log has; all erasures after damage to a root; and a partition's after damage to its manifest or a catalog. Going on would hide lost writes from the feed and from a standby's cut.
+**Still blocked.** The erasures of the keys that the damaged log has; and [all erasures after damage to a root](../../open/stalled-log-blocks-erasures.md). Going on would hide lost writes from the feed and from a standby's cut.
 
 **Tests.** `ArchiveScenarioTest.erasesKeyInDamagedFileAndKeepsItsIntactBlocks` and `erasesOnlyTheKeysThatASealedLogWithADamagedRunLacks`.

@@ -252,6 +252,7 @@ public final class LogEngine {
             stores.createClient(Priority.BACKGROUND, lifetime),
             writer.getChanges(),
             membership::getView,
+            membership::reportUnresponsive,
             () -> stateStore.getClock().readTime().retentionMillis(),
             memory.getAccount("history", MemoryBudget.Priority.BACKGROUND, lifetime),
             metrics.createScopedView(lifetime))

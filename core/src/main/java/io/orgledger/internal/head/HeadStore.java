@@ -14,6 +14,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,24 @@ public final class HeadStore {
             callback.accept(toStoredHead(head, result));
           }
         });
+  }
+
+  /**
+   * Puts {@code unlisted}, a first head of this log, again with the change records that {@code
+   * packer} returns, and with the time that it gives {@code state} (safety rule 49).
+   */
+  public void replaceChanges(
+      StoredHead unlisted,
+      KeyState state,
+      Function<Head, ByteString> packer,
+      Consumer<@Nullable StoredHead> callback) {
+    Head.Builder head =
+        unlisted.head().toBuilder()
+            .clearNewWriteCount()
+            .setNonce(random.nextLong())
+            .setPutCount(unlisted.head().getPutCount() + 1);
+    head.setChanges(packer.apply(head.build())).setSnapshot(state.encodeSnapshot());
+    putHead(head.build(), unlisted.etag(), 0, callback);
   }
 
   /**

@@ -8,6 +8,8 @@ import io.orgledger.internal.store.StoreClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Reads every record of the archive, and finds its damaged, missing and unreferenced objects. */
 public final class ArchiveChecker {
@@ -132,11 +134,40 @@ public final class ArchiveChecker {
                         .formatted(HistoryNames.getIntervalName(afterGap));
               }
               if (damage == null) {
-                stored.findGarbage(task, names, garbage -> listener.onGarbage(garbage, onDone));
+                checkCatalogs(
+                    stored,
+                    () ->
+                        stored.findGarbage(
+                            task, names, garbage -> listener.onGarbage(garbage, onDone)),
+                    onDone);
               } else {
                 listener.onDamage(HistoryNames.getManifestName(partition), damage);
                 onDone.run();
               }
             });
+  }
+
+  /** The scan has read only one of each run's two catalogs. */
+  private void checkCatalogs(StoredManifest stored, Runnable onIntact, Runnable onFailed) {
+    var manifestTask = new ArchiveTask(scheduler, store, failure -> onFailed.run());
+    Consumer<ArchiveTask.Failure> onFailure =
+        failure ->
+            stored.reload(
+                manifestTask,
+                current -> {
+                  // A later version may have dropped the catalog.
+                  if (Objects.equals(current.etag(), stored.etag())) {
+                    listener.onDamage(
+                        HistoryNames.getManifestName(stored.partition()), failure.reason());
+                  }
+                  onFailed.run();
+                });
+    var task = new ArchiveTask(scheduler, store, onFailure);
+    task.<String, Boolean>mapAll(
+        stored.manifest().getRunsList().stream()
+            .flatMap(run -> StoredManifest.listCatalogNames(run).stream())
+            .toList(),
+        (name, onRead) -> stored.readCatalog(task, name, files -> onRead.accept(true)),
+        unused -> onIntact.run());
   }
 }

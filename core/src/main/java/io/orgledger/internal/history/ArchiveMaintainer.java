@@ -1,6 +1,9 @@
 package io.orgledger.internal.history;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.orgledger.internal.base.MemoryBudget;
@@ -14,17 +17,20 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Maintains this replica's share of the history's partitions. The maintainer of the first partition
- * also deletes the interval objects that all partitions have ingested.
+ * also deletes the interval objects that all partitions have ingested, and monitors the closed
+ * time.
  */
 public final class ArchiveMaintainer {
   /** A replica without partitions lists only to follow the latest clock, after this many polls. */
@@ -32,6 +38,9 @@ public final class ArchiveMaintainer {
 
   /** Updates that run together overlap their waits for the store. */
   private static final int MAX_PASS_CONCURRENCY = 2;
+
+  /** The time within which an erasure must complete, which waits for every partition's ingest. */
+  private static final long MAX_POLL_NANOS = MINUTES.toNanos(2);
 
   private final long logId;
   private final Scheduler scheduler;
@@ -43,8 +52,14 @@ public final class ArchiveMaintainer {
   private final ArchiveMemory memory;
   private final long workLimitBytes;
   private final Metrics metrics;
+  private final ClosedTimeMonitor monitor;
   private final Map<Integer, PartitionMaintainer> partitions = new TreeMap<>();
   private List<StoredManifest> manifests = StoredManifest.listAbsent();
+
+  /** The logs whose end markers the previous poll has listed. */
+  private Set<Long> endedLogIds = Set.of();
+
+  private long lastPollNanos;
   private long nextManifestReadNanos;
   private long idlePollCount;
   private long closedTime;
@@ -52,6 +67,7 @@ public final class ArchiveMaintainer {
   /**
    * {@code scheduler} and {@code store} must end with the log of {@code changes}.
    *
+   * @param onUnknownLog gets a log that is neither retired nor a member, and must get it sealed
    * @param expiryMillis returns the epoch time that has certainly passed, or 0
    */
   public ArchiveMaintainer(
@@ -60,6 +76,7 @@ public final class ArchiveMaintainer {
       StoreClient store,
       ChangeLog changes,
       Supplier<View> view,
+      LongConsumer onUnknownLog,
       LongSupplier expiryMillis,
       MemoryBudget.Account memory,
       Metrics metrics) {
@@ -73,7 +90,9 @@ public final class ArchiveMaintainer {
     this.memory = new ArchiveMemory(memory, scheduler);
     workLimitBytes = memory.getBudget().getWorkLimitBytes();
     this.metrics = metrics;
+    monitor = new ClosedTimeMonitor(scheduler, store, settings.intervalNanos(), onUnknownLog);
     nextManifestReadNanos = scheduler.getNanos();
+    lastPollNanos = nextManifestReadNanos;
   }
 
   public void start() {
@@ -88,6 +107,13 @@ public final class ArchiveMaintainer {
   private void listProblems(Consumer<Problem> sink) {
     if (store.isActive()) {
       partitions.values().forEach(partition -> partition.listProblems(sink));
+      monitor.listProblems(sink);
+      if (!partitions.isEmpty() && scheduler.getNanos() - lastPollNanos > MAX_POLL_NANOS) {
+        String description =
+            "the maintenance of the history's partitions %s has been in one pass for over %d s"
+                .formatted(partitions.keySet(), NANOSECONDS.toSeconds(MAX_POLL_NANOS));
+        sink.accept(new Problem(Problem.Kind.HISTORY, null, description));
+      }
       if (!changes.admitsWrite(0)) {
         sink.accept(
             new Problem(
@@ -104,7 +130,11 @@ public final class ArchiveMaintainer {
   }
 
   private void poll() {
+    lastPollNanos = scheduler.getNanos();
     assignPartitions();
+    if (!partitions.containsKey(0)) {
+      monitor.clearLogs();
+    }
     if (!settings.isActiveAt(store.getFeatureLevel())
         || (partitions.isEmpty() && ++idlePollCount % IDLE_POLL_COUNT != 0)) {
       schedulePoll();
@@ -122,7 +152,7 @@ public final class ArchiveMaintainer {
           .<PartitionMaintainer, Boolean>mapAll(
               List.copyOf(partitions.values()),
               (partition, onDone) -> partition.refreshManifest(() -> onDone.accept(true)),
-              unused -> IntervalListing.listIntervals(store, this::runDuePasses));
+              unused -> IntervalListing.listLatestIntervals(store, this::loadListing));
     }
   }
 
@@ -154,24 +184,51 @@ public final class ArchiveMaintainer {
     }
   }
 
-  private void runDuePasses(List<Interval> intervals) {
-    changes.advanceClock(IntervalListing.findLatestTime(intervals));
+  /**
+   * The first listing only bounds the closed time, so one page suffices. With two full listings in
+   * each pass, a slow store would list the objects more slowly than the logs create them.
+   */
+  private void loadListing(List<Interval> latest, boolean isComplete) {
+    changes.advanceClock(IntervalListing.findLatestTime(latest));
+    if (isComplete) {
+      runDuePasses(latest, latest, onLoaded -> IntervalListing.load(store, latest, onLoaded));
+    } else {
+      IntervalListing.load(
+          store,
+          latest,
+          listing ->
+              runDuePasses(latest, listing.intervals(), onLoaded -> onLoaded.accept(listing)));
+    }
+  }
+
+  private void runDuePasses(
+      List<Interval> latest, List<Interval> intervals, Consumer<Consumer<IntervalListing>> loader) {
+    // Only these markers precede the listing of the members.
+    Set<Long> earlierEndedLogIds = new HashSet<>(endedLogIds);
+    earlierEndedLogIds.addAll(listEndedLogIds(latest));
+    endedLogIds = listEndedLogIds(intervals);
     List<PartitionMaintainer> due =
         partitions.values().stream().filter(partition -> partition.isPassDue(intervals)).toList();
     if (due.isEmpty()) {
       collectWithoutPass(intervals);
       return;
     }
-    IntervalListing.load(
-        store,
-        intervals,
+    loader.accept(
         listing ->
             createTask()
                 .<PartitionMaintainer, Boolean>mapAll(
                     due,
                     MAX_PASS_CONCURRENCY,
                     (partition, onDone) -> runPass(partition, listing, onDone),
-                    changeFlags -> finishPasses(intervals, listing, changeFlags.contains(true))));
+                    changeFlags ->
+                        finishPasses(earlierEndedLogIds, listing, changeFlags.contains(true))));
+  }
+
+  private static Set<Long> listEndedLogIds(List<Interval> intervals) {
+    return intervals.stream()
+        .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
+        .map(Interval::getLogId)
+        .collect(toSet());
   }
 
   /** A delayed put can store an ingested object again, and erasures wait for its deletion. */
@@ -201,7 +258,8 @@ public final class ArchiveMaintainer {
         callback);
   }
 
-  private void finishPasses(List<Interval> earlier, IntervalListing listing, boolean hasChanged) {
+  private void finishPasses(
+      Set<Long> earlierEndedLogIds, IntervalListing listing, boolean hasChanged) {
     boolean hasBacklog =
         hasChanged
             && partitions.values().stream()
@@ -211,13 +269,8 @@ public final class ArchiveMaintainer {
       next.run();
       return;
     }
-    // Only the objects of the earlier listing precede the listing of the members.
-    Set<Long> retiredLogIds =
-        earlier.stream()
-            .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
-            .map(Interval::getLogId)
-            .filter(endedLogId -> !listing.memberLogIds().contains(endedLogId))
-            .collect(toSet());
+    Set<Long> retiredLogIds = new HashSet<>(earlierEndedLogIds);
+    retiredLogIds.removeAll(listing.memberLogIds());
     reloadManifests(
         () -> {
           closedTime = listing.computeClosedTime(getIngestedTime(), Set.of());
@@ -230,10 +283,17 @@ public final class ArchiveMaintainer {
     StoredManifest.reloadAll(
         createTask(),
         manifests,
-        current -> {
-          manifests = current;
-          onLoaded.run();
-        });
+        current ->
+            createTask()
+                .<StoredManifest, Boolean>mapAll(
+                    current.stream().filter(stored -> !manifests.contains(stored)).toList(),
+                    (stored, onCopied) ->
+                        new ManifestCopy(store, stored.partition())
+                            .storeVersion(stored.manifest(), () -> onCopied.accept(true)),
+                    unused -> {
+                      manifests = current;
+                      onLoaded.run();
+                    }));
   }
 
   private long getIngestedTime() {
@@ -244,16 +304,44 @@ public final class ArchiveMaintainer {
   }
 
   private void deleteGarbage(List<Interval> intervals, Set<Long> retiredLogIds, Runnable next) {
+    Set<Long> memberLogIds = view.get().getMembers().stream().map(Member::logId).collect(toSet());
+    monitor.observeLogs(
+        IntervalListing.ofAllLogs(intervals, memberLogIds, /* maxTime= */ 0), getIngestedTime());
+    List<Interval> garbage = listIngestedObjects(intervals, getIngestedTime());
+    Set<Interval> remaining = new HashSet<>(intervals);
+    garbage.forEach(remaining::remove);
+    Set<Long> remainingLogIds =
+        remaining.stream()
+            .filter(interval -> interval.getKind() != Interval.Kind.KIND_END)
+            .map(Interval::getLogId)
+            .collect(toSet());
+    // A log with an object and no end marker would stop the closed time.
+    List<Interval> markers =
+        intervals.stream()
+            .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
+            .filter(marker -> marker.getEndTime() <= getIngestedTime())
+            .filter(marker -> retiredLogIds.contains(marker.getLogId()))
+            .filter(marker -> !remainingLogIds.contains(marker.getLogId()))
+            .toList();
+    deleteObjects(garbage, () -> deleteObjects(markers, next));
+  }
+
+  private void deleteObjects(List<Interval> objects, Runnable onDeleted) {
     store.deleteAllUnlessDenied(
-        listGarbage(intervals, retiredLogIds, getIngestedTime()), next, this::schedulePoll);
+        objects.stream().map(HistoryNames::getIntervalName).toList(),
+        onDeleted,
+        this::schedulePoll);
   }
 
   /**
-   * Returns the objects that no partition needs (safety rule 48). The end marker of a member stays.
-   * So does an object with an erasure while older records remain, since it speeds up their ingest.
+   * Returns the objects that no partition needs (safety rule 48), without end markers. The last
+   * object of a log stays until its end marker, in case its member object is deleted. So does an
+   * object with an erasure while older records remain, since it speeds up their ingest.
    */
-  private static List<String> listGarbage(
-      List<Interval> intervals, Set<Long> retiredLogIds, long ingestedTime) {
+  private static List<Interval> listIngestedObjects(List<Interval> intervals, long ingestedTime) {
+    Set<Long> endedLogIds = listEndedLogIds(intervals);
+    Map<Long, Long> lastTimesByLogId =
+        intervals.stream().collect(toMap(Interval::getLogId, Interval::getEndTime, Math::max));
     long remainingAfterTime =
         intervals.stream()
             .filter(
@@ -263,13 +351,15 @@ public final class ArchiveMaintainer {
             .min()
             .orElse(Long.MAX_VALUE);
     return intervals.stream()
+        .filter(interval -> interval.getKind() != Interval.Kind.KIND_END)
         .filter(interval -> interval.getEndTime() <= ingestedTime)
         .filter(
             interval ->
-                interval.getKind() == Interval.Kind.KIND_END
-                    ? retiredLogIds.contains(interval.getLogId())
-                    : !interval.getHasErasure() || interval.getEndTime() <= remainingAfterTime)
-        .map(HistoryNames::getIntervalName)
+                endedLogIds.contains(interval.getLogId())
+                    || interval.getEndTime()
+                        < lastTimesByLogId.getOrDefault(interval.getLogId(), 0L))
+        .filter(
+            interval -> !interval.getHasErasure() || interval.getEndTime() <= remainingAfterTime)
         .toList();
   }
 }

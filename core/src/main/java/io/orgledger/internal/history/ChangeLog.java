@@ -190,9 +190,7 @@ public final class ChangeLog {
   }
 
   private List<Long> listAcknowledgedStandbys() {
-    return recordsWrites() && pendingHeads.getMinTime() == Long.MAX_VALUE
-        ? Standbys.listIds(cluster.get())
-        : List.of();
+    return recordsWrites() && pendingHeads.isEmpty() ? Standbys.listIds(cluster.get()) : List.of();
   }
 
   public HistorySettings getSettings() {
@@ -369,7 +367,7 @@ public final class ChangeLog {
   }
 
   private void scheduleHeadPoll() {
-    if (!isPollingHeads && pendingHeads.getMinTime() != Long.MAX_VALUE) {
+    if (!isPollingHeads && !pendingHeads.isEmpty()) {
       isPollingHeads = true;
       scheduler.schedule(
           HEAD_POLL_NANOS,
@@ -379,6 +377,13 @@ public final class ChangeLog {
             scheduleHeadPoll();
           });
     }
+  }
+
+  /**
+   * Returns whether this log has put {@code head}, and may have closed its records' times since.
+   */
+  public boolean hasClosedTimes(Head head) {
+    return !head.getChanges().isEmpty() && pendingHeads.hasExpired(head);
   }
 
   /** Adds the records of {@code head} to the commit that lists its round (safety rule 49). */

@@ -67,6 +67,10 @@ public final class HistoryNames {
     return getPartitionPrefix(partition) + "manifest";
   }
 
+  public static String getManifestCopyName(int partition) {
+    return getPartitionPrefix(partition) + "copy";
+  }
+
   /** Returns the relative prefix of the objects that attempts at manifest {@code sequence} add. */
   static String getGenerationPrefix(long sequence) {
     return sequence + "/";

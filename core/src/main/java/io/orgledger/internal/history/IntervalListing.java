@@ -1,5 +1,7 @@
 package io.orgledger.internal.history;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.ObjectNames;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +27,52 @@ import org.slf4j.LoggerFactory;
  * The interval objects and members at one time, from which a reader computes the closed time
  * (safety rule 48). Manifests must be read after it, since they cover the deleted objects.
  *
+ * @param awaitedLogIds the logs that bound the closed time until their end markers
  * @param maxTime bounds the closed time: a log that joins after the listing starts above it
  */
-record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long maxTime) {
+record IntervalListing(
+    List<Interval> intervals, Set<Long> memberLogIds, Set<Long> awaitedLogIds, long maxTime) {
   private static final Logger LOGGER = LoggerFactory.getLogger(IntervalListing.class);
+
+  /** Creates a listing whose caller knows that only {@code memberLogIds} can add records. */
+  IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long maxTime) {
+    this(intervals, memberLogIds, memberLogIds, maxTime);
+  }
+
+  /** Also awaits each log with an object, since its member object may be deleted from outside. */
+  static IntervalListing ofAllLogs(List<Interval> intervals, Set<Long> memberLogIds, long maxTime) {
+    Set<Long> logIds = new HashSet<>(memberLogIds);
+    intervals.stream()
+        .filter(interval -> interval.getKind() == Interval.Kind.KIND_OPEN)
+        .forEach(interval -> logIds.add(interval.getLogId()));
+    return new IntervalListing(intervals, memberLogIds, logIds, maxTime);
+  }
 
   static void listIntervals(StoreClient store, Consumer<List<Interval>> callback) {
     store.listAll(ObjectNames.INTERVAL_PREFIX, names -> callback.accept(parseNames(names)));
+  }
+
+  /**
+   * Passes on the first page that has an object, and so the latest one, and whether it is the last
+   * page.
+   */
+  static void listLatestIntervals(StoreClient store, BiConsumer<List<Interval>, Boolean> callback) {
+    listLatestIntervals(store, /* token= */ null, callback);
+  }
+
+  private static void listLatestIntervals(
+      StoreClient store, @Nullable String token, BiConsumer<List<Interval>, Boolean> callback) {
+    store.listPage(
+        ObjectNames.INTERVAL_PREFIX,
+        token,
+        page -> {
+          List<Interval> intervals = parseNames(page.names());
+          if (intervals.isEmpty() && page.continuationToken() != null) {
+            listLatestIntervals(store, page.continuationToken(), callback);
+          } else {
+            callback.accept(intervals, page.continuationToken() == null);
+          }
+        });
   }
 
   static List<Interval> parseNames(List<String> names) {
@@ -69,7 +111,7 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
   }
 
   static void load(StoreClient store, Consumer<IntervalListing> callback) {
-    listIntervals(store, earlier -> load(store, earlier, callback));
+    listLatestIntervals(store, (earlier, isComplete) -> load(store, earlier, callback));
   }
 
   /**
@@ -84,28 +126,32 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
           names.forEach(name -> ObjectNames.parseMemberLogId(name).ifPresent(logIds::add));
           listIntervals(
               store,
-              intervals ->
-                  callback.accept(new IntervalListing(intervals, logIds, findLatestTime(earlier))));
+              intervals -> callback.accept(ofAllLogs(intervals, logIds, findLatestTime(earlier))));
         });
   }
 
   /**
-   * Returns the objects that may have records after {@code manifestTime}, without those of retired
-   * logs whose end markers were deleted. An end marker stands for its sealed object.
+   * Returns the objects that may have records after {@code manifestTime}. An end marker stands for
+   * its sealed object. Only saved writes are archived, so an object counts even if its log has
+   * neither a member nor an end marker.
    */
   List<Interval> listUsableObjects(long manifestTime) {
-    Set<Long> logIds = listLogIds();
+    Set<Interval> markedObjects =
+        intervals.stream()
+            .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
+            .map(marker -> marker.toBuilder().setKind(Interval.Kind.KIND_SEALED).build())
+            .collect(toSet());
     return intervals.stream()
-        .filter(interval -> logIds.contains(interval.getLogId()))
+        .filter(interval -> interval.getEndTime() > manifestTime)
         .filter(
             interval ->
                 interval.getKind() != Interval.Kind.KIND_SEALED
-                    && interval.getEndTime() > manifestTime)
+                    || !markedObjects.contains(interval))
         .toList();
   }
 
   private Set<Long> listLogIds() {
-    Set<Long> logIds = new HashSet<>(memberLogIds);
+    Set<Long> logIds = new HashSet<>(awaitedLogIds);
     intervals.stream()
         .filter(interval -> interval.getKind() == Interval.Kind.KIND_END)
         .forEach(marker -> logIds.add(marker.getLogId()));
@@ -117,6 +163,14 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
    * objects have all records. The objects in {@code placeholders} have no content yet.
    */
   long computeClosedTime(long manifestTime, Set<Interval> placeholders) {
+    long closedTime =
+        computeClosedTimesByLogId(manifestTime, placeholders).values().stream()
+            .reduce(maxTime, Math::min);
+    return Math.max(closedTime, manifestTime);
+  }
+
+  /** Returns the time that each log has closed, which is the maximum after its end marker. */
+  Map<Long, Long> computeClosedTimesByLogId(long manifestTime, Set<Interval> placeholders) {
     Map<Long, List<Interval>> intervalsByLogId = new HashMap<>();
     for (Interval interval : intervals) {
       if (interval.getKind() != Interval.Kind.KIND_SEALED && !placeholders.contains(interval)) {
@@ -125,14 +179,12 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
             .add(interval);
       }
     }
-    long closedTime = maxTime;
+    Map<Long, Long> closedTimesByLogId = new HashMap<>();
     for (long logId : listLogIds()) {
-      closedTime =
-          Math.min(
-              closedTime,
-              followChain(intervalsByLogId.getOrDefault(logId, List.of()), manifestTime));
+      closedTimesByLogId.put(
+          logId, followChain(intervalsByLogId.getOrDefault(logId, List.of()), manifestTime));
     }
-    return Math.max(closedTime, manifestTime);
+    return closedTimesByLogId;
   }
 
   /**
@@ -159,6 +211,25 @@ record IntervalListing(List<Interval> intervals, Set<Long> memberLogIds, long ma
       }
     }
     return null;
+  }
+
+  /** Returns one of {@code objects} whose upload had ended before this listing did, or null. */
+  @Nullable Interval findObjectWithSuccessor(Set<Interval> objects) {
+    return objects.isEmpty()
+        ? null
+        : intervals.stream()
+            .filter(object -> objects.contains(object) && hasSuccessor(object))
+            .findFirst()
+            .orElse(null);
+  }
+
+  private boolean hasSuccessor(Interval object) {
+    return object.getKind() == Interval.Kind.KIND_OPEN
+        && intervals.stream()
+            .anyMatch(
+                other ->
+                    other.getLogId() == object.getLogId()
+                        && other.getStartTime() >= object.getEndTime());
   }
 
   /** A listing is not atomic, so an object counts only if all its predecessors are covered. */

@@ -11,6 +11,7 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.Uploader;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -69,21 +70,29 @@ final class ManifestUpdate {
   /** Passes on {@code run} with {@code files}. A catalog keeps a long list out of the manifest. */
   void replaceFiles(ChangeRun run, List<ChangeFile> files, Consumer<ChangeRun> callback) {
     dropCatalog(run);
-    ChangeRun.Builder replaced = run.toBuilder().clearFiles().clearCatalogName();
+    ChangeRun.Builder replaced =
+        run.toBuilder().clearFiles().clearCatalogName().clearCatalogCopyName();
     if (files.size() <= 2 * settings.stepBytes() / settings.fileBytes()) {
       callback.accept(replaced.addAllFiles(files).build());
     } else {
-      uploadObject(
+      ByteString catalog =
           ObjectFormat.CHANGE_CATALOG.encode(
-              ChangeCatalog.newBuilder().addAllFiles(files).build(), FeatureLevel.LEVEL_3),
-          name -> callback.accept(replaced.setCatalogName(name).build()));
+              ChangeCatalog.newBuilder().addAllFiles(files).build(), FeatureLevel.LEVEL_3);
+      int objectCount = ManifestCopy.hasCopies(next, task.store) ? 2 : 1;
+      task.<ByteString, String>mapAll(
+          Collections.nCopies(objectCount, catalog),
+          this::uploadObject,
+          names ->
+              callback.accept(
+                  replaced
+                      .setCatalogName(names.get(0))
+                      .setCatalogCopyName(objectCount > 1 ? names.get(1) : "")
+                      .build()));
     }
   }
 
   private void dropCatalog(ChangeRun run) {
-    if (!run.getCatalogName().isEmpty()) {
-      next.addDroppedNames(run.getCatalogName());
-    }
+    next.addAllDroppedNames(StoredManifest.listCatalogNames(run));
   }
 
   /** Has the sweep delete the objects of {@code runs}. */
@@ -133,6 +142,18 @@ final class ManifestUpdate {
 
   /** Puts the manifest, and passes it on after its sweep. */
   void commit(Consumer<StoredManifest> callback) {
+    if (base.etag() == null) {
+      // Without a copy, a damaged first version could not be told from any later one.
+      new ManifestCopy(task.store, base.partition())
+          .storeVersion(
+              HistoryManifest.newBuilder().setMaintainerLogId(next.getMaintainerLogId()).build(),
+              () -> swapManifest(callback));
+    } else {
+      swapManifest(callback);
+    }
+  }
+
+  private void swapManifest(Consumer<StoredManifest> callback) {
     HistoryManifest manifest = next.build();
     task.store.compareAndSwap(
         HistoryNames.getManifestName(base.partition()),

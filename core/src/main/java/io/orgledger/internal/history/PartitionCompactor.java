@@ -27,8 +27,16 @@ final class PartitionCompactor {
     spanningSections = new SpanningSections(settings.stepBytes());
   }
 
-  /** Adds the closed records after the manifest's end as one run. Reports whether time advanced. */
-  void ingestIntervals(ManifestUpdate update, IntervalListing listing, Consumer<Boolean> callback) {
+  /**
+   * Adds the closed records after the manifest's end as one run. Reports whether time advanced.
+   *
+   * @param ingestMillis the retention clock after {@code listing}, or 0
+   */
+  void ingestIntervals(
+      ManifestUpdate update,
+      IntervalListing listing,
+      long ingestMillis,
+      Consumer<Boolean> callback) {
     long afterTime = update.next.getEndTime();
     var range = new PartitionTail.Range(afterTime, Long.MAX_VALUE, settings.stepBytes());
     PartitionTail.load(
@@ -43,11 +51,12 @@ final class PartitionCompactor {
             return;
           }
           update.next.setEndTime(tail.endTime());
+          List<ChangeFile> files = new ArrayList<>();
           ingestRecords(
               update,
               tail.openSources(ChangeFilter.ofTimes(afterTime, tail.endTime())),
-              new ArrayList<>(),
-              () -> callback.accept(true));
+              files,
+              () -> addRun(update, files, ingestMillis, () -> callback.accept(true)));
         });
   }
 
@@ -69,14 +78,15 @@ final class PartitionCompactor {
                   files.addAll(uploaded);
                   update.next.addAllPendingErasures(builder.getErasures());
                   if (result.isComplete()) {
-                    addRun(update, files, onIngested);
+                    onIngested.run();
                   } else {
                     ingestRecords(update, sources, files, onIngested);
                   }
                 }));
   }
 
-  private static void addRun(ManifestUpdate update, List<ChangeFile> files, Runnable onAdded) {
+  private static void addRun(
+      ManifestUpdate update, List<ChangeFile> files, long ingestMillis, Runnable onAdded) {
     if (files.isEmpty()) {
       onAdded.run();
       return;
@@ -86,7 +96,11 @@ final class PartitionCompactor {
     long maxTime =
         files.stream().mapToLong(file -> file.getBounds().getMaxTime()).max().orElseThrow();
     update.replaceFiles(
-        ChangeRun.newBuilder().setAfterTime(minTime - 1).setEndTime(maxTime).build(),
+        ChangeRun.newBuilder()
+            .setAfterTime(minTime - 1)
+            .setEndTime(maxTime)
+            .setIngestMillis(ingestMillis)
+            .build(),
         files,
         run -> {
           update.next.addRuns(run);
@@ -145,6 +159,7 @@ final class PartitionCompactor {
                 ChangeRun.newBuilder()
                     .setAfterTime(runs.get(start).getAfterTime())
                     .setEndTime(runs.get(end - 1).getEndTime())
+                    .setIngestMillis(runs.get(end - 1).getIngestMillis())
                     .setLevel(maxLevel + 1))
             .setKeyHash(Long.MIN_VALUE)
             .build();

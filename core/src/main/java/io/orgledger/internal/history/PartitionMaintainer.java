@@ -10,6 +10,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.proto.Interval;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.StoreClient;
 import java.util.EnumMap;
 import java.util.List;
@@ -145,7 +146,7 @@ final class PartitionMaintainer {
     }
     nextReadNanos = scheduler.getNanos() + settings.getManifestRefreshNanos();
     // The next pass reports a damaged manifest.
-    stored.reload(
+    stored.reloadOrRestore(
         new ArchiveTask(scheduler, store, failure -> onDone.run()),
         current -> {
           stored = current;
@@ -221,6 +222,7 @@ final class PartitionMaintainer {
 
   private final class Pass {
     private final IntervalListing listing;
+    private final long clockMillis;
     private final long expiryMillis;
     private final long maxErasureTime;
     private final long retentionMillis;
@@ -236,6 +238,7 @@ final class PartitionMaintainer {
         long maxErasureTime,
         Consumer<Boolean> callback) {
       this.listing = listing;
+      clockMillis = expiryMillis;
       this.maxErasureTime = maxErasureTime;
       this.callback = callback;
       OptionalLong longestMillis = listing.findRetentionMillis();
@@ -247,7 +250,7 @@ final class PartitionMaintainer {
 
     void readManifest() {
       ArchiveTask task = createTask(Step.READ, this::finish);
-      stored.reload(
+      stored.reloadOrRestore(
           task,
           current -> {
             stored = current;
@@ -282,6 +285,7 @@ final class PartitionMaintainer {
               compactor.ingestIntervals(
                   update,
                   listing,
+                  store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4) ? clockMillis : 0,
                   hasAdvanced -> {
                     if (hasAdvanced) {
                       commit.run();
@@ -313,8 +317,7 @@ final class PartitionMaintainer {
 
     private void dropExpiredRuns() {
       List<ChangeRun> expired =
-          PartitionCompactor.findExpiredRuns(
-              stored.manifest(), MILLISECONDS.toMicros(expiryMillis - retentionMillis));
+          PartitionCompactor.findExpiredRuns(stored.manifest(), computeExpiredTime());
       if (expired.isEmpty()) {
         mergeRuns(0);
       } else {
@@ -323,6 +326,19 @@ final class PartitionMaintainer {
             (update, commit) -> PartitionCompactor.dropRuns(update, expired, commit),
             () -> mergeRuns(0));
       }
+    }
+
+    /**
+     * A stop of the fleet leaves the retention clock behind the records' times for weeks. So a run
+     * has also expired once both that clock and the wall clock have advanced by the retention.
+     */
+    private long computeExpiredTime() {
+      long expiredMillis = expiryMillis - retentionMillis;
+      long wallExpiredTime = MILLISECONDS.toMicros(scheduler.getWallMillis() - retentionMillis);
+      return stored.manifest().getRunsList().stream()
+          .filter(run -> run.getIngestMillis() != 0 && run.getIngestMillis() <= expiredMillis)
+          .mapToLong(run -> Math.min(run.getEndTime(), wallExpiredTime))
+          .reduce(MILLISECONDS.toMicros(expiredMillis), Math::max);
     }
 
     private void mergeRuns(int stepCount) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
+import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.Uploader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -62,6 +64,17 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
       Range range,
       SpanningSections spanning,
       ArchiveTask.Callback<PartitionTail> callback) {
+    stored.checkNotDeleted(
+        task, () -> loadSections(task, listing, stored, range, spanning, callback));
+  }
+
+  private static void loadSections(
+      ArchiveTask task,
+      IntervalListing listing,
+      StoredManifest stored,
+      Range range,
+      SpanningSections spanning,
+      ArchiveTask.Callback<PartitionTail> callback) {
     long manifestTime = stored.manifest().getEndTime();
     int partition = stored.partition();
     long endTime = Math.min(range.maxEndTime(), listing.computeClosedTime(manifestTime, Set.of()));
@@ -109,6 +122,14 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
                   }
                 },
                 sections -> {
+                  Interval lost = listing.findObjectWithSuccessor(placeholders);
+                  if (lost != null) {
+                    // A delayed put can leave a placeholder once a later manifest has the records.
+                    task.fail(
+                        /* isStale= */ true,
+                        "object " + HistoryNames.getIntervalName(lost) + ": has no content");
+                    return;
+                  }
                   long closedTime = listing.computeClosedTime(manifestTime, placeholders);
                   long tailEndTime = Math.min(selectedTime, closedTime);
                   spanning.updateSections(selected, sections, tailEndTime);
@@ -162,19 +183,29 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
         length == sectionLength
             ? null
             : GetRequest.ofRange(name, offset + length, sectionLength - length);
+    GetRequest request = GetRequest.ofRange(name, offset, length);
+    ArchiveTask.Callback<ByteString> onRead =
+        body -> callback.accept(new StoredBlocks(name, body, remainder));
+    Consumer<GetResult> onStartRead =
+        start -> {
+          if (!isMarker && start instanceof Found found && Uploader.isPlaceholder(found.body())) {
+            // The upload is running, or its log was sealed first.
+            placeholders.add(interval);
+            callback.accept(new StoredBlocks(name, ByteString.EMPTY));
+          } else {
+            // The object is truncated, unless its upload has just ended.
+            task.readContent(request, onRead);
+          }
+        };
     task.store.get(
-        GetRequest.ofRange(name, offset, length),
+        request,
         result -> {
           if (!(result instanceof Found found)) {
             task.fail(/* isStale= */ true, "object " + name + ": absent");
           } else if (found.body().size() == length) {
-            callback.accept(new StoredBlocks(name, found.body(), remainder));
-          } else if (isMarker) {
-            task.fail(/* isStale= */ true, "object " + name + ": has no content");
+            task.invoke(onRead, found.body());
           } else {
-            // The upload is running, or its log was sealed first.
-            placeholders.add(interval);
-            callback.accept(new StoredBlocks(name, ByteString.EMPTY));
+            task.store.get(Uploader.createPlaceholderRequest(name), onStartRead);
           }
         });
   }

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The head puts of one log that have change records and may still start a round. Such a round's
- * acquire logs the records with their times, so the log must not close those (safety rule 49).
+ * acquire logs the records with their times, so the log must not close those (safety rule 49). A
+ * put that takes too long expires, and its head then needs new times before the acquire.
  */
 final class PendingHeads {
+  /** Bounds the delay of the closed time, for which all erasures wait. */
+  private static final int MAX_POLL_COUNT = 15;
+
   private final StoreClient store;
   private final Map<String, List<PendingHead>> headsByKey = new LinkedHashMap<>();
 
@@ -25,13 +29,17 @@ final class PendingHeads {
     final long nonce;
     final @Nullable String previousEtag;
     final long minTime;
-    boolean hasSurvivedPoll;
+    int pollCount;
     boolean isReading;
 
     PendingHead(long nonce, @Nullable String previousEtag, long minTime) {
       this.nonce = nonce;
       this.previousEtag = previousEtag;
       this.minTime = minTime;
+    }
+
+    boolean hasExpired() {
+      return pollCount > MAX_POLL_COUNT;
     }
   }
 
@@ -45,9 +53,18 @@ final class PendingHeads {
         .add(new PendingHead(head.getNonce(), previousEtag, minTime));
   }
 
-  /** Returns whether {@code head} was pending. */
+  boolean isEmpty() {
+    return headsByKey.isEmpty();
+  }
+
+  boolean hasExpired(Head head) {
+    return headsByKey.getOrDefault(head.getKey(), List.of()).stream()
+        .anyMatch(pending -> pending.nonce == head.getNonce() && pending.hasExpired());
+  }
+
+  /** Returns whether {@code head} was pending, and had not expired. */
   boolean removeHead(Head head) {
-    return removeHead(head.getKey(), head.getNonce());
+    return !hasExpired(head) && removeHead(head.getKey(), head.getNonce());
   }
 
   private boolean removeHead(String key, long nonce) {
@@ -57,10 +74,11 @@ final class PendingHeads {
     return wasPending;
   }
 
-  /** Returns {@link Long#MAX_VALUE} without a pending head. */
+  /** Returns {@link Long#MAX_VALUE} without a pending head that has not expired. */
   long getMinTime() {
     return headsByKey.values().stream()
         .flatMap(List::stream)
+        .filter(head -> !head.hasExpired())
         .mapToLong(head -> head.minTime)
         .min()
         .orElse(Long.MAX_VALUE);
@@ -71,10 +89,9 @@ final class PendingHeads {
     headsByKey.forEach(
         (key, heads) -> {
           for (PendingHead head : heads) {
-            if (head.hasSurvivedPoll && !head.isReading) {
+            if (head.pollCount++ > 0 && !head.isReading) {
               readHead(key, head);
             }
-            head.hasSurvivedPoll = true;
           }
         });
   }
@@ -86,7 +103,9 @@ final class PendingHeads {
         new GetRequest(name, 0, 0, pending.previousEtag),
         result -> {
           pending.isReading = false;
-          if (result instanceof Found found && hasOtherNonce(name, found, pending.nonce)) {
+          if (result instanceof Found found
+              && !found.etag().equals(pending.previousEtag)
+              && hasOtherNonce(name, found, pending.nonce)) {
             removeHead(key, pending.nonce);
           }
         });

@@ -75,7 +75,7 @@ public final class SealedLogArchiver {
   public void archiveLog(
       Root root, String etag, Predicate<ChangeRecord> isSaved, Runnable onArchived) {
     long logId = root.getLogId();
-    if (!settings.isActiveAt(store.getFeatureLevel()) || archivedLogIds.contains(logId)) {
+    if (!isActive() || archivedLogIds.contains(logId)) {
       onArchived.run();
       return;
     }
@@ -84,6 +84,11 @@ public final class SealedLogArchiver {
     if (callbacks.size() == 1) {
       new Archival(root, etag, isSaved).start();
     }
+  }
+
+  /** Returns false while the cluster has no history, so that {@link #archiveLog} does nothing. */
+  public boolean isActive() {
+    return settings.isActiveAt(store.getFeatureLevel());
   }
 
   /** Returns whether a log waits for memory, so that a further one would only retain its root. */

@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,59 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
     task.store.get(
         new GetRequest(name, 0, 0, etag),
         result -> task.invoke(current -> callback.accept(decodeResult(name, current)), result));
+  }
+
+  /** Like {@link #reload}, but first replaces a deleted, damaged or rolled back manifest. */
+  void reloadOrRestore(ArchiveTask task, ArchiveTask.Callback<StoredManifest> callback) {
+    Runnable restore =
+        () -> new ManifestCopy(task.store, partition).restoreManifest(() -> reload(task, callback));
+    reload(
+        new ArchiveTask(task.scheduler, task.store, failure -> restore.run()),
+        current -> {
+          if (current.etag == null || current.manifest.getSequence() < manifest.getSequence()) {
+            restore.run();
+          } else {
+            task.invoke(callback, current);
+          }
+        });
+  }
+
+  /**
+   * Runs {@code next} unless this manifest is absent although the partition shows that it has had
+   * one. The first update may also have followed the read, so that failure is stale.
+   */
+  void checkNotDeleted(ArchiveTask task, Runnable next) {
+    if (etag != null) {
+      next.run();
+      return;
+    }
+    Consumer<String> fail =
+        reason ->
+            task.fail(
+                /* isStale= */ true,
+                "object " + HistoryNames.getManifestName(partition) + ": " + reason);
+    // The files of later versions are on the first page.
+    task.store.listPage(
+        HistoryNames.getPartitionPrefix(partition),
+        /* token= */ null,
+        page -> {
+          String rollback = findRollback(page.names());
+          if (rollback != null) {
+            fail.accept(rollback);
+          } else if (page.names().isEmpty() && page.continuationToken() == null) {
+            next.run();
+          } else {
+            new ManifestCopy(task.store, partition)
+                .readSequence(
+                    sequence -> {
+                      if (sequence > 0) {
+                        fail.accept("deleted, since its copy has version " + sequence);
+                      } else {
+                        next.run();
+                      }
+                    });
+          }
+        });
   }
 
   private StoredManifest decodeResult(String name, GetResult result) throws CorruptObjectException {
@@ -91,7 +146,22 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
       task.invoke(callback, run.getFilesList());
       return;
     }
-    String name = getObjectName(run.getCatalogName());
+    if (run.getCatalogCopyName().isEmpty()) {
+      readCatalog(task, run.getCatalogName(), callback);
+      return;
+    }
+    readCatalog(
+        new ArchiveTask(
+            task.scheduler,
+            task.store,
+            failure -> readCatalog(task, run.getCatalogCopyName(), callback)),
+        run.getCatalogName(),
+        files -> task.invoke(callback, files));
+  }
+
+  void readCatalog(
+      ArchiveTask task, String relativeName, ArchiveTask.Callback<List<ChangeFile>> callback) {
+    String name = getObjectName(relativeName);
     task.readContent(
         GetRequest.of(name),
         body ->
@@ -99,6 +169,13 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
                 ObjectFormat.CHANGE_CATALOG
                     .decode(name, body, ChangeCatalog.parser())
                     .getFilesList()));
+  }
+
+  /** Returns the relative names of the catalog of {@code run} and of its copy, if it has them. */
+  static List<String> listCatalogNames(ChangeRun run) {
+    return Stream.of(run.getCatalogName(), run.getCatalogCopyName())
+        .filter(name -> !name.isEmpty())
+        .toList();
   }
 
   /** Describes a file of {@code listedNames} that shows a later version than this, if any. */
@@ -135,7 +212,7 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
                 task,
                 run,
                 files -> {
-                  garbage.remove(getObjectName(run.getCatalogName()));
+                  listCatalogNames(run).forEach(name -> garbage.remove(getObjectName(name)));
                   files.forEach(file -> garbage.remove(getObjectName(file.getName())));
                   onRead.accept(true);
                 }),
@@ -155,8 +232,13 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
   void sweepGarbage(ArchiveTask task, Runnable onSwept) {
     if (etag == null) {
       onSwept.run();
-      return;
+    } else {
+      new ManifestCopy(task.store, partition)
+          .storeVersion(manifest, () -> deleteDroppedObjects(task, onSwept));
     }
+  }
+
+  private void deleteDroppedObjects(ArchiveTask task, Runnable onSwept) {
     task.store.listAll(
         getObjectName(HistoryNames.getGenerationPrefix(manifest.getSequence())),
         names -> {

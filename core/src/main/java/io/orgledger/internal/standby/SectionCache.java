@@ -61,12 +61,22 @@ final class SectionCache extends ForwardingObjectStore {
     int offset = sumLengths(interval, partitions.get(0));
     int length = sumLengths(interval, partitions.get(partitions.size() - 1) + 1) - offset;
     int start = (int) request.offset() - offset;
+    if (start < 0 || start + request.length() > length) {
+      delegate.get(request, callback);
+      return;
+    }
     Consumer<GetResult> onRead =
-        result ->
+        result -> {
+          if (!(result instanceof Found found)) {
+            callback.accept(result);
+          } else if (found.body().size() == length) {
             callback.accept(
-                result instanceof Found found && found.body().size() == length
-                    ? new Found(copyRange(found.body(), start, request.length()), found.etag())
-                    : toIncomplete(result));
+                new Found(copyRange(found.body(), start, request.length()), found.etag()));
+          } else {
+            // Only the exact response tells a placeholder from a truncated object.
+            delegate.get(request, callback);
+          }
+        };
     Found cached = sectionsByName.get(name);
     if (cached != null) {
       scheduler.execute(() -> onRead.accept(cached));
@@ -89,11 +99,6 @@ final class SectionCache extends ForwardingObjectStore {
   /** A substring would keep all of {@code sections} in memory after their eviction. */
   private static ByteString copyRange(ByteString sections, int start, int length) {
     return UnsafeByteOperations.unsafeWrap(sections.substring(start, start + length).toByteArray());
-  }
-
-  /** A placeholder has no bytes of any section. */
-  private static GetResult toIncomplete(GetResult result) {
-    return result instanceof Found found ? new Found(ByteString.EMPTY, found.etag()) : result;
   }
 
   private void finishRead(String name, int length, GetResult result) {

@@ -48,6 +48,11 @@ public final class Uploader {
     return body.size() == PLACEHOLDER_BYTES && body.byteAt(0) == PLACEHOLDER_TAG;
   }
 
+  /** Returns the read whose body suffices for {@link #isPlaceholder}. */
+  public static GetRequest createPlaceholderRequest(String name) {
+    return GetRequest.ofRange(name, 0, PLACEHOLDER_BYTES + 1);
+  }
+
   /**
    * Reads a run or page. A delayed put can leave a placeholder in place of a deleted object, which
    * is reported as absent.
@@ -68,8 +73,7 @@ public final class Uploader {
                 }
               };
           if (request.offset() > 0 && result instanceof Found found && found.body().isEmpty()) {
-            reader.accept(
-                GetRequest.ofRange(request.name(), 0, PLACEHOLDER_BYTES + 1), onStartRead);
+            reader.accept(createPlaceholderRequest(request.name()), onStartRead);
           } else {
             onStartRead.accept(result);
           }

@@ -25,6 +25,9 @@ public final class ZonalGarbage {
   private static final long LISTING_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long REMOVAL_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
+  /** A timeout covers one page of a listing, or this many slots, so no backlog can exceed it. */
+  private static final int SLICE_SLOT_COUNT = 256;
+
   /** A declared bucket is usually gone, and each retired log would wait for it. */
   private static final int DECLARED_TIMEOUT_DIVISOR = 5;
 
@@ -41,6 +44,9 @@ public final class ZonalGarbage {
     final int index;
     List<String> names = List.of();
 
+    /** Identifies the only timeout that has not been replaced. */
+    long timeoutNumber;
+
     BucketGarbage(ZonalSet set, int index) {
       this.set = set;
       this.index = index;
@@ -55,9 +61,13 @@ public final class ZonalGarbage {
     }
   }
 
-  /** One step in one bucket. {@code onResult} gets whether it has succeeded. */
+  /**
+   * One step in one bucket. {@code onProgress} restarts its timeout, and {@code onResult} gets
+   * whether it has succeeded.
+   */
   private interface Step {
-    void runStep(BucketGarbage bucket, StoreClient client, Consumer<Boolean> onResult);
+    void runStep(
+        BucketGarbage bucket, StoreClient client, Runnable onProgress, Consumer<Boolean> onResult);
   }
 
   /**
@@ -110,32 +120,54 @@ public final class ZonalGarbage {
         });
   }
 
-  private void listBucket(BucketGarbage bucket, StoreClient client, Consumer<Boolean> onResult) {
-    client.listAllUnlessDenied(
-        ObjectNames.getSlotPrefix(logId),
-        names -> {
-          bucket.names = names.stream().filter(ObjectNames::isSlotName).toList();
-          onResult.accept(true);
-        },
-        () -> onResult.accept(false));
+  private void listBucket(
+      BucketGarbage bucket, StoreClient client, Runnable onProgress, Consumer<Boolean> onResult) {
+    client
+        .createObservedClient(() -> true, onProgress)
+        .listAllUnlessDenied(
+            ObjectNames.getSlotPrefix(logId),
+            names -> {
+              bucket.names = names.stream().filter(ObjectNames::isSlotName).toList();
+              onResult.accept(true);
+            },
+            () -> onResult.accept(false));
   }
 
   /** Keeps those of the listed slots that hold a segment outside the reserved blocks. */
   public void selectSegments(Runnable onSelected) {
     runInAllBuckets(
-        (bucket, client, onResult) ->
-            new SlotStore(client)
-                .selectSegments(
-                    bucket.names.stream()
-                        .filter(name -> !reservedSlotNames.contains(name))
-                        .toList(),
-                    new ArrayList<>(),
-                    segments -> {
-                      bucket.names = segments;
-                      onResult.accept(true);
-                    }),
+        (bucket, client, onProgress, onResult) -> {
+          List<String> segments = new ArrayList<>();
+          runInSlices(
+              bucket.names.stream().filter(name -> !reservedSlotNames.contains(name)).toList(),
+              (slice, onDone) ->
+                  new SlotStore(client).selectSegments(slice, segments, unused -> onDone.run()),
+              onProgress,
+              () -> {
+                bucket.names = segments;
+                onResult.accept(true);
+              });
+        },
         REMOVAL_TIMEOUT_NANOS,
         onSelected);
+  }
+
+  private static void runInSlices(
+      List<String> names,
+      BiConsumer<List<String>, Runnable> action,
+      Runnable onProgress,
+      Runnable onDone) {
+    if (names.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    int count = Math.min(names.size(), SLICE_SLOT_COUNT);
+    action.accept(
+        names.subList(0, count),
+        () -> {
+          onProgress.run();
+          runInSlices(List.copyOf(names.subList(count, names.size())), action, onProgress, onDone);
+        });
   }
 
   /** Passes each reservation and selected segment to {@code consumer}, with its bucket. */
@@ -147,17 +179,41 @@ public final class ZonalGarbage {
   }
 
   /**
-   * Puts tombstones in the reserved slots, deletes the selected segments, and then deletes the
-   * reservations. No root may name a stream of the log.
+   * Puts tombstones in the reserved slots, and then deletes the selected segments. Each reservation
+   * is deleted once all buckets have its tombstones, so a later attempt does not repeat those. No
+   * root may name a stream of the log.
    */
   public void removeObjects(Runnable onRemoved) {
+    removeReservations(0, () -> deleteSegments(onRemoved));
+  }
+
+  private void removeReservations(int firstIndex, Runnable onRemoved) {
+    if (firstIndex == reservationNames.size()) {
+      onRemoved.run();
+      return;
+    }
+    List<String> slotNames = new ArrayList<>();
+    int index = firstIndex;
+    while (index < reservationNames.size() && slotNames.size() < SLICE_SLOT_COUNT) {
+      slotNames.addAll(ZonalNames.listReservedSlotNames(reservationNames.get(index++)));
+    }
+    int endIndex = index;
     runInAllBuckets(
-        (bucket, client, onResult) ->
-            new SlotStore(client)
-                .deleteSlots(
-                    bucket.names, List.copyOf(reservedSlotNames), () -> onResult.accept(true)),
+        (bucket, client, onProgress, onResult) ->
+            new SlotStore(client).deleteSlots(List.of(), slotNames, () -> onResult.accept(true)),
         REMOVAL_TIMEOUT_NANOS,
-        () -> store.deleteAll(reservationNames, onRemoved));
+        () ->
+            store.deleteAll(
+                List.copyOf(reservationNames.subList(firstIndex, endIndex)),
+                () -> removeReservations(endIndex, onRemoved)));
+  }
+
+  private void deleteSegments(Runnable onDeleted) {
+    runInAllBuckets(
+        (bucket, client, onProgress, onResult) ->
+            runInSlices(bucket.names, client::deleteAll, onProgress, () -> onResult.accept(true)),
+        REMOVAL_TIMEOUT_NANOS,
+        onDeleted);
   }
 
   private void runInAllBuckets(Step step, long timeoutNanos, Runnable onDone) {
@@ -188,12 +244,22 @@ public final class ZonalGarbage {
           }
         };
     for (BucketGarbage bucket : List.copyOf(buckets)) {
-      client.scheduleTask(
-          bucket.isDeclared() ? timeoutNanos / DECLARED_TIMEOUT_DIVISOR : timeoutNanos,
-          () -> finishBucket.accept(bucket, false));
+      Runnable restartTimeout =
+          () -> {
+            long number = ++bucket.timeoutNumber;
+            client.scheduleTask(
+                bucket.isDeclared() ? timeoutNanos / DECLARED_TIMEOUT_DIVISOR : timeoutNanos,
+                () -> {
+                  if (bucket.timeoutNumber == number) {
+                    finishBucket.accept(bucket, false);
+                  }
+                });
+          };
+      restartTimeout.run();
       step.runStep(
           bucket,
           client.createZonalClient(bucket.set, bucket.index),
+          restartTimeout,
           hasSucceeded -> finishBucket.accept(bucket, hasSucceeded));
     }
   }

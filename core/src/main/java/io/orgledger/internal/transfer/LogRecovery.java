@@ -287,6 +287,7 @@ final class LogRecovery {
   /** The history cannot close any later time before this. A trim or retirement includes it. */
   private void archiveChangesIfDue() {
     if (!isArchiveStarted
+        && retirer.isArchiveActive()
         && image != null
         && phase != Phase.RETIRING
         && (isInherited || scheduler.getNanos() - startNanos >= ARCHIVE_DELAY_NANOS)) {

@@ -62,6 +62,10 @@ final class LogRetirer {
     retiredCount = metrics.getCounter("retired_logs_total");
   }
 
+  boolean isArchiveActive() {
+    return archiver.isActive();
+  }
+
   /** Archives the change records of {@code ended}, unless a trim or retirement has (rule 50). */
   void archiveChanges(LogImage ended, Runnable onArchived) {
     if (LogTrim.needsArchival(ended.getRoot())) {

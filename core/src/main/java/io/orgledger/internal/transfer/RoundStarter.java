@@ -241,7 +241,9 @@ final class RoundStarter {
               hedging.finishPut(scheduler.getNanos() - attempt.startNanos);
               conflictCount.add(stored == null ? 1 : 0);
               callback.accept(
-                  stored == null ? null : addKey(stored, rebaseState(stored, state), attempt));
+                  stored == null || log.getChanges().hasClosedTimes(stored.head())
+                      ? null
+                      : addKey(stored, rebaseState(stored, state), attempt));
             },
             onDeleted);
     attempt.swap.restrictHedges(attempt::isHedgeUseful);
@@ -365,7 +367,26 @@ final class RoundStarter {
         deltas,
         new ReplayCallback(
             log.getLifetime()::isActive,
-            state -> releasedRounds.releaseRound(stored.head(), state, onSaved),
+            state -> releaseWithOpenTimes(stored, state, onSaved),
             onCorrupt));
+  }
+
+  /** {@code onEnded} also runs if another put has replaced the head. */
+  private void releaseWithOpenTimes(StoredHead stored, KeyState state, Runnable onEnded) {
+    if (!log.getChanges().hasClosedTimes(stored.head())) {
+      releasedRounds.releaseRound(stored.head(), state, onEnded);
+      return;
+    }
+    heads.replaceChanges(
+        stored,
+        state,
+        head -> log.getChanges().packHeadChanges(head, stored.etag(), state, List.of()),
+        replaced -> {
+          if (replaced == null) {
+            onEnded.run();
+          } else {
+            releaseWithOpenTimes(replaced, state, onEnded);
+          }
+        });
   }
 }

@@ -54,9 +54,31 @@ public final class ArchiveAudit {
   private static final class Partition {
     HistoryManifest manifest = HistoryManifest.getDefaultInstance();
     Set<String> referencedNames = Set.of();
+    Set<String> copiedNames = Set.of();
+    HistoryManifest copy = HistoryManifest.getDefaultInstance();
+    @Nullable String manifestEtag;
+
+    /** The versions after the copy's, with the names that each references. */
+    final Map<HistoryManifest, Set<String>> uncopiedVersions = new HashMap<>();
+
+    /** The times of the records that those versions have ingested. */
+    final List<Long> uncopiedTimes = new ArrayList<>();
 
     /** The times of the records that only interval objects have. */
     final List<Long> pendingTimes = new ArrayList<>();
+
+    /** The first copy can follow the rise to feature level 4. */
+    long getIngestedTime() {
+      return (copy.getMaintainerLogId() == 0 ? manifest : copy).getEndTime();
+    }
+
+    void restoreVersion(HistoryManifest copied) {
+      manifest = copied;
+      referencedNames = copiedNames;
+      pendingTimes.addAll(uncopiedTimes);
+      uncopiedTimes.clear();
+      uncopiedVersions.clear();
+    }
   }
 
   ArchiveAudit(
@@ -100,7 +122,23 @@ public final class ArchiveAudit {
     }
     int partition = parsePartition(name);
     if (partition >= 0 && name.equals(HistoryNames.getManifestName(partition))) {
-      auditManifest(
+      HistoryManifest manifest =
+          ObjectFormat.HISTORY_MANIFEST.decode(name, body, HistoryManifest.parser());
+      Partition audited = partitions.get(partition);
+      boolean isDamaged =
+          audited.manifestEtag != null
+              && (previous == null || !previous.etag().equals(audited.manifestEtag));
+      if (isDamaged && manifest.equals(audited.copy)) {
+        // The copy replaces a manifest that a test has damaged.
+        audited.restoreVersion(manifest);
+      } else {
+        auditManifest(partition, manifest);
+      }
+      audited.manifestEtag = current.etag();
+      return;
+    }
+    if (partition >= 0 && name.equals(HistoryNames.getManifestCopyName(partition))) {
+      auditManifestCopy(
           partition, ObjectFormat.HISTORY_MANIFEST.decode(name, body, HistoryManifest.parser()));
       return;
     }
@@ -173,6 +211,26 @@ public final class ArchiveAudit {
     }
   }
 
+  private void auditManifestCopy(int index, HistoryManifest copy) {
+    Partition partition = partitions.get(index);
+    check(
+        copy.getSequence() >= partition.copy.getSequence()
+            && (copy.getSequence() == 0
+                || partition.uncopiedVersions.containsKey(copy)
+                || copy.equals(partition.copy)),
+        "rule 51: the copy of manifest %d goes from version %d to %d, which is earlier or not stored",
+        index,
+        partition.copy.getSequence(),
+        copy.getSequence());
+    partition.copy = copy;
+    partition.copiedNames = partition.uncopiedVersions.getOrDefault(copy, partition.copiedNames);
+    partition
+        .uncopiedVersions
+        .keySet()
+        .removeIf(version -> version.getSequence() <= copy.getSequence());
+    partition.uncopiedTimes.removeIf(time -> time <= copy.getEndTime());
+  }
+
   private void auditManifest(int index, HistoryManifest manifest) throws CorruptObjectException {
     Partition partition = partitions.get(index);
     HistoryManifest previous = partition.manifest;
@@ -194,9 +252,20 @@ public final class ArchiveAudit {
       if (!run.getCatalogName().isEmpty()) {
         String name = prefix + run.getCatalogName();
         referencedNames.add(name);
+        ByteString content = getContent(name);
+        if (!run.getCatalogCopyName().isEmpty()) {
+          referencedNames.add(prefix + run.getCatalogCopyName());
+          check(
+              partition.referencedNames.contains(name)
+                  || content.equals(getContent(prefix + run.getCatalogCopyName())),
+              "rule 51: the copy of %s has other content",
+              name);
+          // A test may have damaged the catalog since that check.
+          content = getContent(prefix + run.getCatalogCopyName());
+        }
         files =
             ObjectFormat.CHANGE_CATALOG
-                .decode(name, getContent(name), ChangeCatalog.parser())
+                .decode(name, content, ChangeCatalog.parser())
                 .getFilesList();
       }
       for (ChangeFile file : files) {
@@ -225,6 +294,8 @@ public final class ArchiveAudit {
     partition.pendingTimes.removeIf(time -> time <= manifest.getEndTime());
     partition.manifest = manifest;
     partition.referencedNames = referencedNames;
+    partition.uncopiedVersions.put(manifest, referencedNames);
+    partition.uncopiedTimes.addAll(closedTimes);
   }
 
   private ByteString getContent(String name) {
@@ -240,7 +311,8 @@ public final class ArchiveAudit {
     if (index >= 0) {
       check(
           !name.equals(HistoryNames.getManifestName(index))
-              && !partitions.get(index).referencedNames.contains(name),
+              && !partitions.get(index).referencedNames.contains(name)
+              && !partitions.get(index).copiedNames.contains(name),
           "rule 51: %s deleted %s, which is in use",
           clientAddress,
           name);
@@ -250,7 +322,7 @@ public final class ArchiveAudit {
     check(
         interval == null
             || partitions.stream()
-                .allMatch(partition -> partition.manifest.getEndTime() >= interval.getEndTime()),
+                .allMatch(partition -> partition.getIngestedTime() >= interval.getEndTime()),
         "rule 48: %s deleted %s before all partitions had ingested it",
         clientAddress,
         name);

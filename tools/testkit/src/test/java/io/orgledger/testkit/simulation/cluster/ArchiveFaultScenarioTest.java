@@ -2,10 +2,10 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static io.orgledger.testkit.simulation.cluster.Scenario.HEAD_NAME;
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
 import io.orgledger.internal.history.ArchiveReader;
@@ -18,8 +18,10 @@ import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
+import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.StoreFault;
@@ -31,6 +33,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The feed, fsck, erasures and expiry after the archive has lost an object or has stood still. */
 class ArchiveFaultScenarioTest {
@@ -41,6 +45,8 @@ class ArchiveFaultScenarioTest {
   private static final String FSCK_DAMAGE = "damage that fsck reports";
   private static final String PENDING_ERASURE = "pending erasure of the intact key";
   private static final String EXPIRED_RECORDS = "records after their retention";
+
+  private static final String HISTORY_PROBLEMS = "problems{kind=\"history\"}";
 
   private final Scenario scenario =
       new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
@@ -55,12 +61,54 @@ class ArchiveFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = FEED_VERSIONS)
   void returnsEachChangeOrFailsAfterEndMarkerIsDeleted() {
     SimulatedReplica successor = replaceHolderBeforeIngest();
     deleteIntervalObjects(interval -> interval.getKind() == Interval.Kind.KIND_END);
 
     assertFeedHasAllVersionsOrFails(successor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 12})
+  void returnsEachChangeOfCrashedReplicaWhoseMemberObjectIsDeleted(int delaySeconds) {
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 10);
+    world.runFor(Duration.ofSeconds(delaySeconds));
+    holder.getProcess().crash();
+    world.runFor(Duration.ofSeconds(1));
+    scenario.cluster.allowDamage();
+    assertThat(objects.keySet().removeIf(name -> name.startsWith(ObjectNames.MEMBER_PREFIX)))
+        .isTrue();
+
+    SimulatedReplica successor = scenario.startReplica("b");
+    world.runFor(Duration.ofMinutes(10));
+    scenario.saveWrites(successor, 1);
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(listFeedVersions()).isEqualTo(LongStream.rangeClosed(1, 11).boxed().toList());
+  }
+
+  @Test
+  void closesTimeAfterDelayedPutOfRetiredLog() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    SimulatedReplica successor = scenario.startReplica("b");
+    scenario.saveWrites(holder, 1);
+    HeldRequest latePut =
+        scenario.store.holdNext(
+            request ->
+                request.isPut(ObjectNames.INTERVAL_PREFIX)
+                    && request.body().isEmpty()
+                    && requireNonNull(HistoryNames.parseIntervalName(request.name())).getLogId()
+                        == holder.getLogId());
+    world.waitUntil(latePut::isCaptured, ARCHIVE_TIMEOUT);
+    holder.getProcess().crash();
+    world.runFor(Duration.ofMinutes(20));
+
+    latePut.release();
+    scenario.saveWrites(successor, 1);
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(listFeedVersions()).containsExactly(1L, 2L);
   }
 
   @Test
@@ -91,7 +139,6 @@ class ArchiveFaultScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = PENDING_ERASURE)
   void completesErasureAfterRiseWithHeadThatWasDamagedAtLevel2() {
     String intactKey = Scenario.findKeys("b", "a").findFirst().orElseThrow();
     world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
@@ -120,12 +167,105 @@ class ArchiveFaultScenarioTest {
   }
 
   @Test
+  void failsFeedAfterManifestIsDeletedUntilItsCopyIsRestored() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 10);
+    world.runFor(ARCHIVE_TIMEOUT);
+    drainReplica(holder);
+    scenario.cluster.allowDamage();
+    assertThat(objects.remove(MANIFEST_NAME)).isNotNull();
+
+    assertThat(readFeed())
+        .isInstanceOf(ArchiveResult.Corrupt.class)
+        .asString()
+        .contains(MANIFEST_NAME);
+
+    SimulatedReplica successor = scenario.startReplica("a");
+    scenario.saveWrites(successor, 1);
+    world.runFor(ARCHIVE_TIMEOUT);
+    assertThat(listFeedVersions()).isEqualTo(LongStream.rangeClosed(1, 11).boxed().toList());
+    assertThat(listDamage()).isEmpty();
+  }
+
+  @Test
+  void restoresManifestThatIsRolledBack() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 5);
+    world.runFor(ARCHIVE_TIMEOUT);
+    Found earlier = objects.get(MANIFEST_NAME);
+    scenario.saveWrites(holder, 5);
+    world.runFor(ARCHIVE_TIMEOUT);
+    drainReplica(holder);
+    scenario.cluster.allowDamage();
+    objects.put(MANIFEST_NAME, earlier);
+
+    scenario.saveWrites(scenario.startReplica("a"), 1);
+    world.runFor(ARCHIVE_TIMEOUT.multipliedBy(2));
+
+    assertThat(listFeedVersions()).isEqualTo(LongStream.rangeClosed(1, 11).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsFeedAndFsckForIntervalObjectWithoutItsContent(boolean isPlaceholder) {
+    SimulatedReplica holder = scenario.startReplica("a");
+    blockIngest();
+    scenario.saveWrites(holder, 3);
+    world.runFor(Duration.ofSeconds(12));
+    scenario.cluster.allowDamage();
+    String name =
+        objects.keySet().stream()
+            .filter(
+                each ->
+                    each.startsWith(ObjectNames.INTERVAL_PREFIX)
+                        && !objects.get(each).body().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    ByteString body =
+        isPlaceholder
+            ? ByteString.copyFromUtf8("?0001")
+            : objects.get(name).body().substring(0, 20);
+    objects.put(name, new Found(body, "damaged"));
+
+    assertThat(readFeed()).isInstanceOf(ArchiveResult.Corrupt.class).asString().contains(name);
+    assertThat(listDamage()).as(FSCK_DAMAGE).isNotEmpty();
+  }
+
+  @Test
+  void reportsProblemWhileClosedTimeDoesNotAdvance() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.store.addRule(
+        request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
+    scenario.cluster.submitWrite(
+        holder,
+        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 200_000, /* timestamped= */ false),
+        Scenario.TIMEOUT);
+
+    world.runFor(Duration.ofSeconds(90));
+    assertThat(holder.getMetric(HISTORY_PROBLEMS)).isOne();
+
+    scenario.store.heal();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(holder.getMetric(HISTORY_PROBLEMS)).isZero();
+  }
+
+  @Test
+  void reportsProblemWhileManifestPutsFail() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    blockIngest();
+    scenario.saveWrites(holder, 1);
+
+    world.runFor(ARCHIVE_TIMEOUT.multipliedBy(2));
+
+    assertThat(holder.getMetric(HISTORY_PROBLEMS)).isOne();
+  }
+
+  @Test
   void expiresRecordsAfterRestartOfFleet() {
     assertRecordExpiresAfterStop(Duration.ZERO);
   }
 
   @Test
-  @ExpectedFailure(message = EXPIRED_RECORDS)
   void expiresRecordsAfterLongStopOfFleet() {
     assertRecordExpiresAfterStop(Duration.ofHours(1));
   }
@@ -195,14 +335,28 @@ class ArchiveFaultScenarioTest {
     names.forEach(objects::remove);
   }
 
+  private List<Long> listFeedVersions() {
+    List<Long> versions = new ArrayList<>();
+    PartitionRecords page =
+        new PartitionRecords(List.of(), PartitionCursor.OLDEST, /* hasMore= */ true);
+    while (page.hasMore()) {
+      page = (PartitionRecords) readFeed(page.cursor());
+      page.records().forEach(record -> versions.add(record.getVersion()));
+    }
+    return versions;
+  }
+
   private ArchiveResult readFeed() {
+    return readFeed(PartitionCursor.OLDEST);
+  }
+
+  private ArchiveResult readFeed(PartitionCursor cursor) {
     SimulatedProcess process = scenario.cluster.getReaderProcess();
     List<ArchiveResult> results = new ArrayList<>();
     process.execute(
         () ->
             new ArchiveReader(process, new StoreClient(process.getStore(), process, () -> true))
-                .readPartition(
-                    PARTITION, PartitionCursor.OLDEST, Long.MAX_VALUE, 1 << 20, results::add));
+                .readPartition(PARTITION, cursor, Long.MAX_VALUE, 1 << 20, results::add));
     world.waitUntil(() -> !results.isEmpty(), ARCHIVE_TIMEOUT);
     return results.get(0);
   }

@@ -440,6 +440,17 @@ class ArchiveScenarioTest {
                 && request.clientAddress().equals(keeper.getAddress()),
         StoreFault.FAIL,
         Duration.ZERO);
+    scenario.world.runFor(Duration.ofSeconds(20));
+    // Release 0.3.0 deletes a log's last object too, once it is ingested.
+    scenario
+        .store
+        .getObjects()
+        .keySet()
+        .removeIf(
+            name -> {
+              Interval interval = HistoryNames.parseIntervalName(name);
+              return interval != null && interval.getLogId() == keeper.getLogId();
+            });
     scenario.world.runFor(Duration.ofMinutes(5));
     OptionalLong readersRetention =
         runOnReader(
@@ -480,7 +491,7 @@ class ArchiveScenarioTest {
         .isInstanceOf(Gap.class);
     assertThat(((PartitionRecords) readPartition(PartitionCursor.OLDEST)).records())
         .isEqualTo(records.subList(4, 5));
-    assertThat(listPartitionObjects()).as("the manifest and one file").hasSize(2);
+    assertThat(listPartitionObjects()).as("the manifest, its copy and one file").hasSize(3);
   }
 
   @Test
@@ -542,6 +553,28 @@ class ArchiveScenarioTest {
     assertThat(readRecords(KeyRange.ofVersions(2, 3)))
         .singleElement()
         .matches(ChangeRecord::getCleared);
+  }
+
+  @Test
+  void erasesKeyOfRunWithDamagedCatalog() {
+    SimulatedReplica holder = startCluster(SMALL_FILES);
+    for (int count = 0; count < 10; count++) {
+      scenario.saveWrites(holder, 6);
+      waitForIngest();
+    }
+    scenario.world.runFor(Duration.ofSeconds(30));
+    String name =
+        getManifest().getRunsList().stream()
+            .map(run -> run.getCatalogName())
+            .filter(catalogName -> !catalogName.isEmpty())
+            .map(HistoryNames.getPartitionPrefix(PARTITION)::concat)
+            .findFirst()
+            .orElseThrow();
+    damageByte(name, 10);
+
+    assertThat(readRecords(KeyRange.ofVersions(0, Long.MAX_VALUE))).hasSize(60);
+    eraseKey(holder);
+    assertThat(scenario.store.getObjects()).doesNotContainKey(name);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The erasure of a healthy key of replica c, after replica a has crashed with another key. */
@@ -58,7 +59,43 @@ class BlockedErasureScenarioTest {
 
   @Test
   @ExpectedFailure(message = PENDING_ERASURE)
+  void completesWhileLargeRecordPutsOfAnotherKeyFail() {
+    scenario.store.addRule(
+        request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
+    scenario.cluster.submitWrite(
+        crashing,
+        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 200_000, /* timestamped= */ false),
+        Scenario.TIMEOUT);
+
+    assertErasureCompletes();
+  }
+
+  @Test
   void completesWhileHeadPutsOfAnotherKeyFail() {
+    failPutsOfHeadWithWrite();
+
+    assertErasureCompletes();
+  }
+
+  @Test
+  void archivesWriteOfHeadWhosePutSucceedsAfterItsTimeIsClosed() {
+    failPutsOfHeadWithWrite();
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    scenario.store.heal();
+    scenario.world.runFor(Duration.ofSeconds(20));
+    scenario.saveWrites(survivor, 1);
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    assertThat(
+            LongStream.rangeClosed(1, 7)
+                .map(version -> scenario.audit.getArchive().getTime(KEY, version)))
+        .as("the times of the archived records")
+        .doesNotContain(0L)
+        .isSorted();
+  }
+
+  private void failPutsOfHeadWithWrite() {
     startCluster(HistorySettings.DEFAULT.withRecordsInHeads());
     scenario.store.addRule(
         request -> Scenario.matchCommits(successor).test(request) && successor.holdsKey(KEY),
@@ -70,12 +107,9 @@ class BlockedErasureScenarioTest {
     successor.getProcess().crash();
     scenario.store.heal();
     scenario.store.addRule(request -> request.isPut(HEAD_NAME), StoreFault.FAIL, Duration.ZERO);
-
-    assertErasureCompletes();
   }
 
   @Test
-  @ExpectedFailure(message = PENDING_ERASURE)
   void completesWhileManifestOfItsPartitionIsDamaged() {
     String name = HistoryNames.getManifestName(HistoryNames.getPartition(HEALTHY_KEY));
     scenario.world.waitUntil(

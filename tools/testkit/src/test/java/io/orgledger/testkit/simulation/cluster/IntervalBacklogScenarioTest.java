@@ -2,7 +2,6 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.StoreRequest.Method;
@@ -17,7 +16,6 @@ class IntervalBacklogScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "interval objects after 20 minutes")
   void boundsIntervalObjectsIfStoreListsTwoNamesPerSecond() {
     checkObjectCount(Duration.ofMillis(500));
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.ChangeRange;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.OrgledgerException;
@@ -473,6 +474,32 @@ class ZonalScenarioTest {
         .noneMatch(name -> name.startsWith(ZonalNames.UNCOLLECTED_LOG_PREFIX))
         .filteredOn(name -> name.startsWith(ObjectNames.getLogPrefix(writer.getLogId())))
         .noneMatch(name -> writerCrashes && name.contains("reservation"));
+  }
+
+  @Test
+  void collectsReservationsWhoseTombstonesTakeLongerThanOneTimeout() {
+    startGroupWithOneZonalReplica(StreamSettings.forZone(ZONE));
+    scenario.saveWrites(holder, 3);
+    writer.getProcess().crash();
+    for (int block = 0; block < 100; block++) {
+      scenario
+          .store
+          .getObjects()
+          .put(
+              ZonalNames.getReservationName(writer.getLogId(), /* streamNumber= */ 99, block),
+              new Found(ByteString.EMPTY, "etag"));
+    }
+    // The 6,400 tombstones then take 80 s.
+    third.addRule(request -> request.isPut(""), StoreFault.NONE, Duration.ofMillis(400));
+
+    scenario.saveWrite(
+        holder, cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true));
+    world.runFor(Duration.ofMinutes(2));
+
+    assertThat(cluster.getErasures().findPendingErasure(List.of(KEY))).isNull();
+    assertThat(scenario.store.getObjects().keySet())
+        .filteredOn(name -> name.startsWith(ObjectNames.getLogPrefix(writer.getLogId())))
+        .noneMatch(name -> name.contains("reservation"));
   }
 
   @Test
