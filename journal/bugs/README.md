@@ -15,17 +15,13 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A quick deploy of four replicas at the next scale's density failed writes (open)](open/deploy-at-double-density.md)
 - [Key moves on saturated cores delay writes by over 10 s (open)](open/key-moves-saturate-cores.md)
 - [Two kills quarantined a correct operation for good](open/kills-quarantine-correct-operation.md)
-- [A replica that lost its large store packets kept its keys](open/large-packets-keep-keys.md)
 - [Each retry of a write that a proxy refused sealed a replica](open/late-413-seals-replicas.md)
 - [Seeds that have failed](open/seeds-that-fail.md)
 - [Latency at 400 replicas with HTTP and Zipf keys](open/latency-at-400-replicas.md)
-- [1,000 replicas do not start together (open)](open/thousand-replicas-do-not-start.md)
 - [Leads that led to no change](open/leads-without-a-fix.md)
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)
-- [Packet loss of under 1 s seals a healthy replica (open)](open/packet-loss-seals.md)
 - [The soak has little margin to its latency bound](open/soak-exceeds-latency-bound.md)
-- [A replica without access to one prefix kept its keys](open/prefix-fault-keeps-keys.md)
 - [A promotion without the primary misses an old detachment and a deleted due marker (open)](open/promotion-without-evidence.md)
 - [A root that nobody can put blocks its keys (open)](open/root-that-nobody-can-put.md)
 - [Replicas with no better peer in reach stay ready (open)](open/shared-faults-stay-ready.md)
@@ -85,6 +81,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: http
 
 - [`explain` named other organizations](fixed/http/explain-names-other-keys.md)
+- [A withdrawn replica refused the fleet listings](fixed/http/withdrawn-replica-refuses-listings.md)
 - [One Java event made pages of the feed malformed](fixed/http/malformed-properties-break-pages.md)
 - [The API token reached an admin-only version of a command](fixed/http/admin-only-version.md)
 - [An answer had later content than its version](fixed/http/answer-newer-than-version.md)
@@ -275,6 +272,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A replica that reached no running peer was ready](fixed/membership/unreachable-joiner-is-ready.md)
 - [A withdrawn replica got no answers through a relay](fixed/membership/withdrawn-replica-gets-no-relayed-answer.md)
 - [A withdrawn replica did not find its only peer's new log](fixed/membership/withdrawn-replica-loses-peer.md)
+- [1,000 replicas did not start together](fixed/membership/thousand-replicas-do-not-start.md)
+- [Packet loss of under 1 s sealed a healthy replica](fixed/membership/packet-loss-seals.md)
+- [A replica that lost its large store packets kept its keys](fixed/membership/large-packets-keep-keys.md)
+- [A replica without access to one prefix kept its keys](fixed/membership/prefix-fault-keeps-keys.md)
 - [One 409 ended the probes of an idle shard](fixed/membership/conflict-ends-idle-probes.md)
 
 ## Fixed: operations
@@ -394,6 +395,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: ownership
 
 - [A holder on a starved machine kept its keys for over 10 s](fixed/ownership/starved-holder-hands-off-slowly.md)
+- [A key waited without a bound for a successor with a full heap](fixed/ownership/full-successor-drops-reserved-round.md)
 - [One saturated joiner kept the others empty](fixed/ownership/slow-joiner-paces-all-relief.md)
 - [A dominant key lost its pin in a deploy](fixed/ownership/pin-expires-in-deploy.md)
 - [A joiner that was short of CPU never shed keys or requests](fixed/ownership/starved-joiner-never-sheds.md)

@@ -6,7 +6,7 @@
 - **Fix.** A scan lists the stream's slots, so it also finds the segments behind a long gap. If a batch is missing before a stored one, it lists again, since a read can
   overtake a put. A gap that remains under an unchanged root is damage, and the log is not sealed. A deleted segment whose batches a later one repeats loses nothing.
 - **A seal waits for that listing.** It used to continue after 1 s, and then lost the writes behind 16 or more deleted segments
-  (`keepsLogOpenAfterLongGapWhileListingsFail`). While listings fail, a log whose stream writer does not answer now stays unsealed.
+  (`keepsLogOpenAfterLongGapWhileListingsFail`). After 1 s [the stream's reservations replace the listing](../fixed/commit/stream-failover-needs-list.md#without-that-cost).
 - **What the bucket cannot show, which is a documented contract.** The tools tester, a model, deleted either of a killed fleet's last two segments. The export changed, and it and `fsck` exited with 0.
   A write is answered once its segment is stored, and no other object records that. Without the segment of a log's last batch, the bucket equals that of a fleet that was killed just before that put,
   whose keys must be served. That also holds if a later slot is filled, since the puts of a window land in any order. Detection needs a second put before each answer, which doubles the latency

@@ -17,5 +17,7 @@ saturated in each of the 15 s. In the last row, each drain starts before the ear
 
 - Using 32 takeover slots instead of 192 on a saturated core during a recovery too. In the third row, writes over 300 ms fell from 68,617 to 39,553, but the slowest took 13.2 s.
 - A minimum pace of 200 moves a second instead of 40, so that joins relieve a busy holder sooner. The last row still failed 97,790 writes.
+- No takeover of an idle key on a saturated core while any request waits for one, since a Java client keeps the backlog to itself. In the first test, the writes over 10 s fell from 1,667, 1 and 1,189 to 1,385, 0 and 864 with three seeds.
+  The slower survivor takes over 80 keys a second, and requests name 190. In the second test all four replicas drain at once, and none runs for 6 s.
 
 **Test.** `SaturatedFleetTest`, two expected failures

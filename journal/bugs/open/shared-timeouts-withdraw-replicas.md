@@ -9,4 +9,7 @@ In one run of 76 behind a proxy that appeared saturated, timeouts of all large p
 
 [The bound for a stalled shard](../fixed/store/stalled-shard-gets-connection-storm.md) does not apply while other puts succeed. The emulator now stops accepting connections before it runs out of descriptors.
 
+**Designs rejected on paper.** A further lane of that gate, for objects with two timeouts, would let a few dozen hanging objects take every trial, so that a healthy key waits for minutes after a shared stall.
+A backoff for each object halves the connections at a delay of 6 s, and anything longer breaks the bound of 10 s.
+
 **No test.** One run of `acceptance.jar local --replica-count 74` exhausted its own file descriptors and threads, and gave no result.

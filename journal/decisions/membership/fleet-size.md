@@ -107,6 +107,8 @@ A change of a load class now travels without its member's identity: 4.2 to 2.9 K
 
 ## What remains
 
+[A start of 1,000 replicas that were short of CPU](../../bugs/fixed/membership/thousand-replicas-do-not-start.md) showed further terms, which are removed.
+
 - Of the $0.065 for each million writes that 400 simulated replicas pay for logs and membership, segments are $0.035 and runs $0.010. [Both trade against latency](../store/cost.md), and are unchanged.
 - The poll of `challenge` is one GET a second for each replica, all for one object.
 - Each ping and ack repeats its sender's record, which is most of the 4.6 KB/s of an idle replica.

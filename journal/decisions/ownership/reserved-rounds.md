@@ -51,7 +51,7 @@ The fourth and fifth rows precede the CPU rule below. Real processes and Zipf ke
 - **The holder pays the CPU of the put.** A drain's puts were spread over the fleet and a join's fell on the joiner; now it is the reverse. With `--cpu-scale 0.5` a drain went from 10.7 to 12.9 s, and the joiner was at its CPU target for 2 s in place of 8.
   With `--cpu-scale 1` the draining replica was 82% busy against 47%. A holder therefore reserves nothing while its deadline forces moves beyond the free CPU, which brought that to 55%.
 - **A lost first offer costs a second put,** and skips a round. So do over 64 KiB of writes during the put, and a full send window.
-- **An unstarted round needs its successor or that log's seal.** Another replica that gets the key's offer redirects it. A successor whose heap admits no further key drops that offer, and the key then waits for it.
+- **An unstarted round needs its successor or that log's seal.** Another replica that gets the key's offer redirects it. That successor [takes the key even with a full heap](../../bugs/fixed/ownership/full-successor-drops-reserved-round.md).
 
 A key that is unloaded, in a checkpoint, or has over 1 MiB outside its pages moves as before. So does one whose round began below feature level 3.
 

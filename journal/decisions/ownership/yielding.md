@@ -54,5 +54,5 @@ A replica with a mean delay of 50 ms now ranks as starved, and a neighbor that h
 
 ## What the rule does not fix
 
-It limits what leaves, and adds no diagnosis. These stay open, and it was no attempt at them: [a throttled prefix and a link that loses large packets](../../bugs/open/large-packets-keep-keys.md), [faults with no better peer in reach](../../bugs/open/shared-faults-stay-ready.md),
-[short packet loss](../../bugs/open/packet-loss-seals.md), [a root that nobody can put](../../bugs/open/root-that-nobody-can-put.md) and [a late 413](../../bugs/open/late-413-seals-replicas.md).
+It limits what leaves, and adds no diagnosis. These stay open, and it was no attempt at them: [faults with no better peer in reach](../../bugs/open/shared-faults-stay-ready.md),
+[a root that nobody can put](../../bugs/open/root-that-nobody-can-put.md) and [a late 413](../../bugs/open/late-413-seals-replicas.md).

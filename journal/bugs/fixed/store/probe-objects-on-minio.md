@@ -4,7 +4,7 @@ Found by the membership tester, a model.
 
 **Symptom.** After puts under a prefix had failed, `.probe` objects remained under `heads/`, `pages/` and `logs/`, also after an erasure.
 
-**Cause.** The [probe of a prefix](../../open/prefix-fault-keeps-keys.md) sends `If-Match` for an absent object, which MinIO accepts.
+**Cause.** The [probe of a prefix](../membership/prefix-fault-keeps-keys.md) sends `If-Match` for an absent object, which MinIO accepts.
 
 **Fix.** A probe that stores or finds the object deletes it. If the last response is lost or the last delete fails, `fsck --collect` deletes it, and so does an erasure if it is among the pages.
 `fsck --collect` also deletes a large body that a stopped probe left under `probes/`.

@@ -42,6 +42,9 @@ import picocli.CommandLine.Spec;
       "    --name a --listen 127.0.0.1:7001 --http 127.0.0.1:8001"
     })
 final class ReplicaCommand implements Callable<Integer> {
+  /** A new process would meet the same busy store, and add its warm-up, its probes and its key. */
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+
   @Mixin StoreOptions store;
   @Mixin ReplicaOptions options;
 
@@ -118,7 +121,8 @@ final class ReplicaCommand implements Callable<Integer> {
             "--drain-timeout must be positive, got " + drainTimeoutSeconds);
       }
       serverSettings = options.getServerSettings();
-      ReplicaBuilder builder = options.newReplicaBuilder().setStore(store.getLocation());
+      ReplicaBuilder builder =
+          options.newReplicaBuilder().setStore(store.getLocation()).setStartTimeout(START_TIMEOUT);
       if (hasTransfers) {
         builder.addApplication(Transfers.newApplication());
       }

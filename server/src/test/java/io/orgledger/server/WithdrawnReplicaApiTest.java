@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.lang.reflect.Proxy;
@@ -18,7 +17,6 @@ class WithdrawnReplicaApiTest {
   private static final String STATUS_CODE = "status code of the listing";
 
   @Test
-  @ExpectedFailure(message = STATUS_CODE)
   void listsOrganizations() {
     var settings = new ServerSettings(TestFleet.FREE_PORT, null, null, null, null, 1);
     try (var cluster =

@@ -105,6 +105,11 @@ public final class AzureDialect implements StoreDialect {
         request, ByteString.EMPTY, reply -> AzureReplies.parseListReply(shard.prefix(), reply));
   }
 
+  @Override
+  public String getPageSizeParameter() {
+    return "maxresults";
+  }
+
   /** Builds a Blob Batch, whose parts are signed requests. */
   @Override
   public Call<DeleteResult> buildDelete(List<String> names) {

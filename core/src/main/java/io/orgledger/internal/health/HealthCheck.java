@@ -69,6 +69,9 @@ public final class HealthCheck {
   /** This many trials in a row without a result take about 5 s. */
   private static final int LASTING_SYMPTOM_COMPARISON_COUNT = 8;
 
+  /** Replaces that for the rate of the trials, if a peer has asked about the same shard. */
+  private static final int SHARED_SYMPTOM_COMPARISON_COUNT = 2;
+
   /** From then on every replica may be probing. With this interval it stays impaired. */
   private static final int SHARED_SYMPTOM_INTERVAL_TICKS = RECOVERY_TICKS - COMPARISON_TICKS;
 
@@ -137,6 +140,7 @@ public final class HealthCheck {
   private final ClockCheck clockCheck;
   private final Metrics.Counter trialCount;
   private final BackgroundProbes backgroundProbes;
+  private final PeerProbes peerProbes;
 
   /** The trials that follow a successful one of a whole shard. */
   private final Queue<ProbeTarget> queuedTargets = new ArrayDeque<>();
@@ -191,6 +195,7 @@ public final class HealthCheck {
     this.stalls = stalls;
     clockCheck = new ClockCheck(clock, timeSource, overlay, links);
     backgroundProbes = new BackgroundProbes(clock, random, store, retryingStore);
+    peerProbes = new PeerProbes(clock, random, store, COMPARISON_TICKS);
     trialCount = metrics.getCounter("health_trials_total");
   }
 
@@ -212,8 +217,19 @@ public final class HealthCheck {
   }
 
   private boolean hasLastingSymptom() {
+    return hasUndecidedComparisons(LASTING_SYMPTOM_COMPARISON_COUNT);
+  }
+
+  /** Returns whether further trials at the full rate would only add to the load of a shard. */
+  private boolean isBackingOff() {
+    return hasLastingSymptom()
+        || (hasUndecidedComparisons(SHARED_SYMPTOM_COMPARISON_COUNT)
+            && isShared(undecidedShardIndex));
+  }
+
+  private boolean hasUndecidedComparisons(int minCount) {
     return fault == null
-        && undecidedComparisonCount >= LASTING_SYMPTOM_COMPARISON_COUNT
+        && undecidedComparisonCount >= minCount
         && clock.getTicksSince(lastImpairmentTick) <= RECOVERY_TICKS;
   }
 
@@ -280,7 +296,7 @@ public final class HealthCheck {
   }
 
   private int getIntervalTicks(boolean isUrgent) {
-    if (hasLastingSymptom()) {
+    if (isBackingOff()) {
       return SHARED_SYMPTOM_INTERVAL_TICKS;
     }
     return isUrgent ? COMPARISON_TICKS : CHECK_INTERVAL_TICKS;
@@ -344,7 +360,9 @@ public final class HealthCheck {
         if (current.target.isWholeShard()) {
           lastImpairmentTick = clock.getTick();
           lastSymptom = symptom;
-          undecidedComparisonCount++;
+          // A symptom becomes lasting after the same time at either rate.
+          undecidedComparisonCount +=
+              isBackingOff() ? SHARED_SYMPTOM_INTERVAL_TICKS / COMPARISON_TICKS : 1;
           undecidedShardIndex = current.probe.hasSucceeded() ? -1 : current.target.shardIndex();
         }
         endComparisons();
@@ -487,7 +505,7 @@ public final class HealthCheck {
     // Two replicas that have each lost another shard must not yield to each other.
     if (!canTakeKeys()
         || (isImpaired && !request.getShardSilent())
-        || (hasLastingSymptom() && request.getShardIndex() == undecidedShardIndex)) {
+        || (isBackingOff() && request.getShardIndex() == undecidedShardIndex)) {
       return;
     }
     ProbeResult result =
@@ -497,14 +515,15 @@ public final class HealthCheck {
             .setTransfer(request.getTransfer())
             .setObjectName(request.getObjectName())
             .build();
-    new ProbeTarget(request.getShardIndex(), request.getObjectName(), request.getTransfer())
-        .createProbe(
-            store,
-            retryingStore,
-            random,
-            () ->
-                links.send(links.getLink(sender), PeerMessage.newBuilder().setProbeResult(result)))
-        .sendAttempt();
+    var target =
+        new ProbeTarget(request.getShardIndex(), request.getObjectName(), request.getTransfer());
+    Runnable sendResult =
+        () -> links.send(links.getLink(sender), PeerMessage.newBuilder().setProbeResult(result));
+    if (target.isWholeShard()) {
+      peerProbes.requestProbe(target.shardIndex(), sendResult);
+    } else {
+      target.createProbe(store, retryingStore, random, sendResult).sendAttempt();
+    }
   }
 
   public void onProbeResult(Member sender, ProbeResult result) {

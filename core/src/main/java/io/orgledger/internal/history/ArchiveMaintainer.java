@@ -139,12 +139,10 @@ public final class ArchiveMaintainer {
         || (partitions.isEmpty() && ++idlePollCount % IDLE_POLL_COUNT != 0)) {
       schedulePoll();
     } else if (partitions.isEmpty()) {
-      store.listPage(
-          ObjectNames.INTERVAL_PREFIX,
-          null,
-          page -> {
-            changes.advanceClock(
-                IntervalListing.findLatestTime(IntervalListing.parseNames(page.names())));
+      IntervalListing.listLatestTime(
+          store,
+          latestTime -> {
+            changes.advanceClock(latestTime);
             schedulePoll();
           });
     } else {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ShortListing;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,12 +84,19 @@ record IntervalListing(
     return intervals.stream().mapToLong(Interval::getEndTime).max().orElse(0);
   }
 
+  /** Passes on the latest end time of an interval object, or 0. That object is listed first. */
+  static void listLatestTime(StoreClient store, LongConsumer callback) {
+    listLatestIntervals(
+        store,
+        ShortListing.START_TOKEN,
+        (intervals, isComplete) -> callback.accept(findLatestTime(intervals)));
+  }
+
   /** Passes on a time that is at least every time that a reader has closed. */
   static void readLatestTime(Scheduler scheduler, StoreClient store, LongConsumer callback) {
-    listIntervals(
+    listLatestTime(
         store,
-        intervals -> {
-          long listedTime = findLatestTime(intervals);
+        listedTime -> {
           new ArchiveTask(scheduler, store, failure -> {})
               .<StoredManifest, Long>mapAll(
                   StoredManifest.listAbsent(),

@@ -13,6 +13,7 @@ import io.orgledger.internal.loop.Futures;
 import io.orgledger.internal.loop.WarningLog;
 import io.orgledger.internal.store.ObjectKind;
 import io.orgledger.internal.store.ObjectStore;
+import io.orgledger.internal.store.ShortListing;
 import io.orgledger.internal.store.StoreCapabilities;
 import io.orgledger.internal.store.StoreRequest;
 import io.orgledger.internal.store.StoreRequest.Method;
@@ -184,9 +185,19 @@ public final class HttpObjectStore implements ObjectStore {
     this.<ListResult>sendRequest(
         StoreRequest.of(Method.LIST, prefix),
         prefix,
-        () -> dialect.buildList(prefix, continuationToken),
+        () -> buildList(prefix, continuationToken),
         failure -> failure,
         (result, isFramed) -> callback.accept(result));
+  }
+
+  private Call<ListResult> buildList(String prefix, @Nullable String continuationToken) {
+    if (!ShortListing.START_TOKEN.equals(continuationToken)) {
+      return dialect.buildList(prefix, continuationToken);
+    }
+    Call<ListResult> call = dialect.buildList(prefix, null);
+    call.request()
+        .setParameter(dialect.getPageSizeParameter(), Integer.toString(ShortListing.NAME_COUNT));
+    return call;
   }
 
   @Override

@@ -67,6 +67,11 @@ public interface StoreDialect {
 
   Call<ListResult> buildList(String prefix, @Nullable String continuationToken);
 
+  /** Returns the query parameter of {@link #buildList} that limits the names of a page. */
+  default String getPageSizeParameter() {
+    return "max-keys";
+  }
+
   /** {@code names} has from 1 to {@link StoreCapabilities#maxDeleteCount} elements. */
   Call<DeleteResult> buildDelete(List<String> names);
 

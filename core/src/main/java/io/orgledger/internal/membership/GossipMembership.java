@@ -104,6 +104,7 @@ public final class GossipMembership implements MembershipLifecycle {
             store,
             storeClient,
             localMember,
+            table,
             metrics,
             this::onChallenger);
 

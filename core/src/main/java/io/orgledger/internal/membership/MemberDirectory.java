@@ -38,6 +38,9 @@ final class MemberDirectory {
   private static final long MIN_LIST_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_LOOKUP_COUNT = 64;
 
+  /** A larger fleet makes as many periodic listings as this one, since each has every member. */
+  private static final int FULL_RATE_MEMBER_COUNT = 100;
+
   private final Scheduler scheduler;
   private final StoreClient storeClient;
   private final MemberTable table;
@@ -161,7 +164,15 @@ final class MemberDirectory {
     long meanNanos = settings.listIntervalNanos();
     scheduler.schedule(
         meanNanos / 2 + scheduler.getRandom().nextLong(meanNanos),
-        () -> listMembers(this::scheduleListing));
+        () -> {
+          int memberCount = table.getRing().size();
+          if (memberCount <= FULL_RATE_MEMBER_COUNT
+              || scheduler.getRandom().nextInt(memberCount) < FULL_RATE_MEMBER_COUNT) {
+            listMembers(this::scheduleListing);
+          } else {
+            scheduleListing();
+          }
+        });
   }
 
   /** Merges a listing that starts after this call into the table. */

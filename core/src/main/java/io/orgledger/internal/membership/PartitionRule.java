@@ -12,8 +12,10 @@ import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.Reachability;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,12 @@ final class PartitionRule {
 
   private static final int REPORT_TICKS = 80;
 
+  /** The ticks before the end of the tolerated silence in which a test connection is opened. */
+  private static final int TEST_CONNECTION_TICKS = 2;
+
+  /** After a packet loss of 1 s, Linux retransmits up to 0.65 s later, in each direction. */
+  private static final int RETRANSMISSION_TICKS = 10;
+
   /** A total order in which the best replica never yields, so one side always stays. */
   private static final Comparator<Side> SIDE_ORDER =
       Comparator.<Side>comparingInt(side -> side.reachability().getMemberCount())
@@ -58,6 +66,7 @@ final class PartitionRule {
   private final FailureDetector detector;
   private final StallPredictor stalls;
 
+  private final List<BooleanSupplier> testConnections = new ArrayList<>();
   private @Nullable ReachabilityCounter reachability;
   private boolean lostWarmLink;
   private long lastRivalTick = NEVER;
@@ -100,6 +109,7 @@ final class PartitionRule {
           links.isReportedWinner(link)
               || (isWarm && detector.isSilent(link) && !link.refused && !watch.isPresumedDead());
     }
+    testConnection(rivals);
     if (!needsReachabilityCount) {
       if (detector.getWatches().isEmpty() && clock.getTicksSince(lastRivalTick) > LINGER_TICKS) {
         endReachabilityCount();
@@ -112,6 +122,30 @@ final class PartitionRule {
     reachability.updateCount(lostWarmLink);
     host.setReachability(reachability.getReachability());
     return reachability.hasAnswers() ? compareSides(reachability, rivals) : null;
+  }
+
+  /**
+   * TCP's backoff prolongs a silence beyond the loss of packets, which a new connection shows. The
+   * root of a rival advances, so no paused replica gets such connections.
+   */
+  private void testConnection(List<RootWatch> rivals) {
+    if (rivals.isEmpty()) {
+      testConnections.clear();
+      return;
+    }
+    Link longestSilent =
+        Collections.max(
+                rivals,
+                Comparator.comparingLong(rival -> rival.link.getSilentTicks(clock.getTick())))
+            .link;
+    long remainingTicks =
+        clock.suspicionTicks + clock.sealWaitTicks - longestSilent.getSilentTicks(clock.getTick());
+    if (lostWarmLink && remainingTicks > 0 && remainingTicks <= TEST_CONNECTION_TICKS) {
+      if (remainingTicks == TEST_CONNECTION_TICKS) {
+        testConnections.clear();
+      }
+      testConnections.add(links.openTestConnection(longestSilent));
+    }
   }
 
   private @Nullable Link compareSides(ReachabilityCounter ownReachability, List<RootWatch> rivals) {
@@ -137,6 +171,9 @@ final class PartitionRule {
       // One member of tolerance, for a join that only the other side has seen.
       boolean overlaps = ownCount + otherCount > table.getRing().size() + 1;
       long minSilentTicks = getMinSilentTicks(rival.link, ownCount);
+      if (testConnections.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+        minSilentTicks += RETRANSMISSION_TICKS;
+      }
       if (ownReachability.isSettled()
           && silentTicks >= Math.max(minSilentTicks, overlaps ? OVERLAP_YIELD_TICKS : 0)) {
         winner = rival.link;

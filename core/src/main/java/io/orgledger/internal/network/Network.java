@@ -2,6 +2,7 @@ package io.orgledger.internal.network;
 
 import io.orgledger.internal.proto.MemberUpdates;
 import io.orgledger.internal.proto.PeerMessage;
+import java.util.function.BooleanSupplier;
 
 /**
  * Authenticated one-way messages between replicas. A message may be lost, delayed, reordered or
@@ -29,6 +30,14 @@ public interface Network {
   /** Returns whether messages to {@code address} wait for a handshake. */
   default boolean isConnecting(String address) {
     return false;
+  }
+
+  /**
+   * Opens a connection that carries no message, and returns whether its handshake has succeeded.
+   * Unlike the existing connections, it does not wait for TCP's backoff after lost packets.
+   */
+  default BooleanSupplier openTestConnection(String address) {
+    return () -> false;
   }
 
   /** Returns whether a rotation of the peer keys may be interrupting the connections. */

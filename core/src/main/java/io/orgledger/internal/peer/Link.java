@@ -42,6 +42,13 @@ public final class Link {
   /** A message on the current route has been unanswered since that route's last ack. */
   boolean isRouteSuspected;
 
+  /** The size of the largest ownership message since a padded ping was last answered. */
+  int maxMessageBytes;
+
+  /** Whether direct pings are padded to that size, since a path can lose only large packets. */
+  boolean padsPings;
+
+  long paddingStartTick = NEVER;
   long alternativeRouteTick;
   long lastRelaySearchTick = NEVER;
   int relayCursor;

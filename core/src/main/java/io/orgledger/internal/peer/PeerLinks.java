@@ -4,6 +4,7 @@ import static io.orgledger.internal.peer.TickClock.NEVER;
 import static io.orgledger.internal.peer.TickClock.PING_INTERVAL_TICKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.placement.Member;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,12 @@ public final class PeerLinks {
 
   /** Every member may probe the same slow one, so probes are spaced by one tick per this many. */
   private static final int MEMBERS_PER_PROBE_TICK = 32;
+
+  /** Fills a jumbo frame. */
+  private static final ByteString MAX_PADDING = ByteString.copyFrom(new byte[10_000]);
+
+  /** Bounds the padded pings of an overloaded fleet, in which every member is reported. */
+  private static final int PADDING_INTERVAL_TICKS = 50;
 
   private static final int MAX_IMMEDIATE_PING_COUNT = 3;
   private static final int IDLE_LINK_TICKS = 300;
@@ -123,6 +131,11 @@ public final class PeerLinks {
     return network.isConnecting(member.address());
   }
 
+  /** See {@link Network#openTestConnection}. */
+  public BooleanSupplier openTestConnection(Link link) {
+    return network.openTestConnection(link.address);
+  }
+
   public long getAckCount() {
     return ackCount;
   }
@@ -164,6 +177,7 @@ public final class PeerLinks {
       return;
     }
     sentMessageCount++;
+    link.maxMessageBytes = Math.max(link.maxMessageBytes, message.getSerializedSize());
     send(link, PeerMessage.newBuilder().setOwnership(message).setSequence(link.nextSequence++));
   }
 
@@ -188,6 +202,9 @@ public final class PeerLinks {
       link.relayAddress = pingRelay;
     }
     ack.setLogId(message.getTargetLogId()).setRelayAddress(pingRelay);
+    if (!message.getPing().getPadding().isEmpty()) {
+      ack.setPadding(createPadding(link));
+    }
     send(link, PeerMessage.newBuilder().setAck(ack));
     if (!pingRelay.equals(link.relayAddress)) {
       transmit(link.address, pingRelay, PeerMessage.newBuilder().setAck(ack));
@@ -235,6 +252,10 @@ public final class PeerLinks {
 
   /** Monitors {@code link} until it answers directly or its log is sealed. Cheap to repeat. */
   public void probe(Link link) {
+    if (!link.padsPings && clock.getTicksSince(link.paddingStartTick) >= PADDING_INTERVAL_TICKS) {
+      link.padsPings = true;
+      link.paddingStartTick = clock.getTick();
+    }
     if (clock.getTicksSince(link.lastAckTick) < RECENT_ACK_TICKS) {
       // Under overload every member is reported many times a second.
       return;
@@ -332,6 +353,13 @@ public final class PeerLinks {
     if (route.isEmpty()) {
       boolean wasSilent = link.getRouteSilentTicks(clock.getTick()) >= RELAY_SEARCH_TICKS;
       link.lastDirectAckTick = clock.getTick();
+      // Earlier releases pad no ack, and an early ack may be that of a previous ping.
+      if (link.padsPings
+          && (!ack.getPadding().isEmpty()
+              || clock.getTicksSince(link.paddingStartTick) >= RECENT_ACK_TICKS)) {
+        link.padsPings = false;
+        link.maxMessageBytes = 0;
+      }
       link.connectionFailureCount = 0;
       link.directRefused = false;
       switchRoute(link, Link.DIRECT);
@@ -464,10 +492,20 @@ public final class PeerLinks {
 
   private void sendPing(Link link, String relayAddress, boolean isNeighbor) {
     Ping.Builder ping = Ping.newBuilder().setRelayAddress(relayAddress).setFromNeighbor(isNeighbor);
+    if (link.padsPings && relayAddress.isEmpty()) {
+      ping.setPadding(createPadding(link));
+    }
     transmit(
         link.address,
         relayAddress,
         PeerMessage.newBuilder().setTargetLogId(link.logId).setPing(ping));
+  }
+
+  /**
+   * Is no larger than an earlier message, so it blocks no connection that the traffic would not.
+   */
+  private static ByteString createPadding(Link link) {
+    return MAX_PADDING.substring(0, Math.min(MAX_PADDING.size(), 1 + link.maxMessageBytes));
   }
 
   private void transmit(String address, String relayAddress, PeerMessage.Builder message) {

@@ -41,7 +41,16 @@ public final class QuarantineTable {
   private static final Logger LOG = LoggerFactory.getLogger(QuarantineTable.class);
   private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(5);
   private static final long FAST_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-  private static final int FAST_POLL_COUNT = 8;
+  private static final long FAST_POLL_DURATION_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * The mean interval once the polls have exceeded it by {@link #MAX_POLL_BURST_COUNT}. Every
+   * replica polls after every failure, and a large fleet has many. It is shorter than the 1.3 s in
+   * which a second holder is sealed.
+   */
+  private static final long SUSTAINED_POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private static final int MAX_POLL_BURST_COUNT = 12;
 
   private final Scheduler scheduler;
   private final ObjectStore store;
@@ -63,7 +72,10 @@ public final class QuarantineTable {
   private long processId;
   private long startedPollNumber;
   private long appliedPollNumber;
-  private int remainingFastPollCount;
+  private long fastPollEndNanos;
+
+  /** When the polls so far would have ended at {@link #SUSTAINED_POLL_INTERVAL_NANOS}. */
+  private long sustainedEndNanos;
 
   public QuarantineTable(Scheduler scheduler, ObjectStore store, Metrics metrics) {
     this.scheduler = scheduler;
@@ -81,6 +93,8 @@ public final class QuarantineTable {
   public void start(long processId, Runnable onLoaded) {
     this.processId = processId;
     loadCallback = onLoaded;
+    fastPollEndNanos = scheduler.getNanos();
+    sustainedEndNanos = scheduler.getNanos();
     pollObject();
   }
 
@@ -92,10 +106,10 @@ public final class QuarantineTable {
   /** Polls now and then more often for a while, since an operation may have caused a failure. */
   public void onMemberFailed() {
     if (pollTimer != null) {
-      boolean isPollingFast = remainingFastPollCount > 0;
-      remainingFastPollCount = FAST_POLL_COUNT;
+      boolean isPollingFast = fastPollEndNanos - scheduler.getNanos() > 0;
+      fastPollEndNanos = scheduler.getNanos() + FAST_POLL_DURATION_NANOS;
       // A mass failure reports hundreds of members.
-      if (!isPollingFast || appliedPollNumber == startedPollNumber) {
+      if (!isPollingFast || (appliedPollNumber == startedPollNumber && getBurstDelayNanos() <= 0)) {
         pollTimer.cancel();
         pollObject();
       }
@@ -164,14 +178,27 @@ public final class QuarantineTable {
   /** Does not wait for earlier polls, one of which may be a straggler. */
   private void pollObject() {
     long pollNumber = ++startedPollNumber;
-    remainingFastPollCount = Math.max(0, remainingFastPollCount - 1);
-    boolean isFast = remainingFastPollCount > 0 || loadCallback != null;
+    long nowNanos = scheduler.getNanos();
+    sustainedEndNanos =
+        nowNanos + Math.max(0, sustainedEndNanos - nowNanos) + SUSTAINED_POLL_INTERVAL_NANOS;
+    boolean isFast = fastPollEndNanos - nowNanos > FAST_POLL_INTERVAL_NANOS || loadCallback != null;
+    if (!isFast) {
+      fastPollEndNanos = nowNanos;
+    }
     pollTimer =
         scheduler.schedule(
-            isFast ? FAST_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS, this::pollObject);
+            isFast ? Math.max(FAST_POLL_INTERVAL_NANOS, getBurstDelayNanos()) : POLL_INTERVAL_NANOS,
+            this::pollObject);
     store.get(
         new GetRequest(ObjectNames.QUARANTINE, 0, 0, etag),
         result -> applyPoll(pollNumber, result));
+  }
+
+  /** Returns the time until another poll is within the burst; not positive if one is now. */
+  private long getBurstDelayNanos() {
+    return sustainedEndNanos
+        - scheduler.getNanos()
+        - MAX_POLL_BURST_COUNT * SUSTAINED_POLL_INTERVAL_NANOS;
   }
 
   private void applyPoll(long pollNumber, GetResult result) {

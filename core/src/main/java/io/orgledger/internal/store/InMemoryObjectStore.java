@@ -84,19 +84,21 @@ public final class InMemoryObjectStore implements ObjectStore {
   @Override
   public void list(
       String prefix, @Nullable String continuationToken, Consumer<ListResult> callback) {
+    boolean isShort = ShortListing.START_TOKEN.equals(continuationToken);
+    int pageSize = isShort ? Math.min(listPageSize, ShortListing.NAME_COUNT) : listPageSize;
     List<String> names;
     synchronized (objects) {
       NavigableMap<String, Found> tail =
-          continuationToken == null
+          continuationToken == null || isShort
               ? objects.tailMap(prefix, true)
               : objects.tailMap(continuationToken, false);
       names =
           tail.keySet().stream()
               .takeWhile(name -> name.startsWith(prefix))
-              .limit(listPageSize)
+              .limit(pageSize)
               .toList();
     }
-    String nextToken = names.size() == listPageSize ? names.get(listPageSize - 1) : null;
+    String nextToken = names.size() == pageSize ? names.get(pageSize - 1) : null;
     callbackExecutor.execute(() -> callback.accept(new Listed(names, nextToken)));
   }
 

@@ -49,6 +49,7 @@ public final class StoreHealth extends ForwardingObjectStore {
   /** What the requests to one shard have shown. */
   public static final class Shard {
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
+    private final ThrottledPrefixes throttledPrefixes = new ThrottledPrefixes();
     private long responseCount;
     private long failureCount;
     private long lastAnsweredSequence;
@@ -163,11 +164,14 @@ public final class StoreHealth extends ForwardingObjectStore {
 
   /**
    * Returns the head, page or log object of the shard that has last failed with an error, of those
-   * that have for 1 s, or null.
+   * that have for 1 s or whose {@linkplain ThrottledPrefixes prefix is blocked}, or null.
    */
   public @Nullable String findFailingObject(int shardIndex) {
+    ThrottledPrefixes throttled = shards.get(shardIndex).throttledPrefixes;
     return histories.entrySet().stream()
-        .filter(entry -> entry.getValue().isFailingWithError() && blocksKeys(entry.getKey()))
+        .filter(
+            entry -> entry.getValue().isFailingWithError() || throttled.isBlocked(entry.getKey()))
+        .filter(entry -> blocksKeys(entry.getKey()))
         .filter(entry -> getShardIndex(entry.getKey().name()) == shardIndex)
         .max(Map.Entry.comparingByValue(Comparator.comparingLong(AttemptHistory::lastEndNanos)))
         .map(entry -> entry.getKey().name())
@@ -249,6 +253,7 @@ public final class StoreHealth extends ForwardingObjectStore {
       long startNanos,
       Object result) {
     Failed failure = result instanceof Failed failed ? failed : null;
+    shard.throttledPrefixes.recordResult(request, failure, scheduler.getNanos());
     AttemptHistory earlier = histories.remove(request);
     AttemptHistory history = null;
     if (failure != null || result instanceof Rejected) {

@@ -25,7 +25,7 @@ final class QuorumSlots implements SlotSource {
   /** A listed slot is read from one bucket, and after this time from all. */
   private static final long SINGLE_READ_NANOS = MILLISECONDS.toNanos(100);
 
-  private final RegionalSlots singleBucket = new RegionalSlots();
+  private final RegionalSlots singleBucket;
   private final QuorumRequests requests;
   private final Map<String, Integer> bucketIndexesByListedName = new HashMap<>();
 
@@ -39,6 +39,7 @@ final class QuorumSlots implements SlotSource {
   private record Copy(@Nullable Found object, boolean isSegment) {}
 
   QuorumSlots(Root root, boolean isFence) {
+    singleBucket = new RegionalSlots(root);
     requests = new QuorumRequests(root, isFence);
   }
 

@@ -98,14 +98,14 @@ public final class SlotStore {
 
   private static SlotSource createSource(Root root, boolean isFence) {
     return root.getAttachment().getZonalSetId() == 0
-        ? new RegionalSlots()
+        ? new RegionalSlots(root)
         : new QuorumSlots(root, isFence);
   }
 
   /**
    * Makes the store reject all later segments of the stream that {@code root} names (rule 16).
-   * Waits for a listing of the stream, without which the seal would omit the segments behind a
-   * window of deleted ones.
+   * Waits for a listing of the stream or of its reservations, without which the seal would omit the
+   * segments behind a window of deleted ones.
    */
   public void fenceSlots(Root root, SlotScan.Callback callback) {
     fenceSlots(root, /* isUrgent= */ false, callback);

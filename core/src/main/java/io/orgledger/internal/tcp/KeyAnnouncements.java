@@ -16,7 +16,8 @@ import java.util.Set;
  * Floods a joiner's peer key with the gossip, so that the members accept its connections without a
  * GET each. Each address that gets member updates gets each recent key once, whichever members the
  * updates name: in a mass start a record often travels in a later state, or in a whole table, and
- * the overlay changes meanwhile.
+ * the overlay changes meanwhile. A member that has had to read a key floods it too, since the
+ * joiner's own gossip may be late or lost.
  *
  * <p>A peer could publish any key itself, so its word is as good as the bucket's, but only for the
  * epoch under which it was authenticated. A process that a rotation revokes can read the new epoch,
@@ -35,6 +36,20 @@ final class KeyAnnouncements {
 
   KeyAnnouncements(PeerKeys keys) {
     this.keys = keys;
+  }
+
+  /** Floods a key that this process has read under the current epoch. Network thread. */
+  void announceReadKey(ByteString certificateHash) {
+    tryAddRecentKey(
+        KeyAnnouncement.newBuilder()
+            .setEpoch(keys.getIdentity().epoch)
+            .setCertificateHash(certificateHash)
+            .build());
+  }
+
+  /** Repeats the recent keys for {@code address}, whose queued messages are lost. Any thread. */
+  synchronized void recordLoss(String address) {
+    recentKeys.forEach(key -> key.sentTo().remove(address));
   }
 
   /** Returns {@code message} with the recent keys that {@code address} has not got. Any thread. */

@@ -21,6 +21,9 @@ final class PeerKeyListing {
   /** A LIST has the price of 12.5 GETs. */
   static final int READS_PER_LISTING = 12;
 
+  /** The response to a GET has the bytes of about this many listed names. */
+  private static final int NAMES_PER_READ = 4;
+
   /** The single joins of a deploy stay below {@link #READS_PER_LISTING} in this time. */
   private static final long WINDOW_NANOS = SECONDS.toNanos(10);
 
@@ -45,8 +48,11 @@ final class PeerKeyListing {
     this.onKeyListed = onKeyListed;
   }
 
-  /** Counts a GET that has found a key. An unknown caller therefore causes no listing. */
-  void recordRead(long epoch, long nowNanos) {
+  /**
+   * Counts a GET that has found a key. An unknown caller therefore causes no listing. A listing
+   * repeats the {@code knownKeyCount} keys, so it waits until the GETs have cost as many bytes.
+   */
+  void recordRead(long epoch, long nowNanos, int knownKeyCount) {
     if (isListing) {
       return;
     }
@@ -54,7 +60,7 @@ final class PeerKeyListing {
       windowStartNanos = nowNanos;
       readCount = 0;
     }
-    if (++readCount == READS_PER_LISTING) {
+    if (++readCount >= Math.max(READS_PER_LISTING, knownKeyCount / NAMES_PER_READ)) {
       listKeys(epoch);
     }
   }

@@ -75,6 +75,7 @@ public final class PeerKeys {
 
   private final Queue<WaitingLookup> waitingLookups = new ArrayDeque<>();
   private final PeerKeyListing listing;
+  private volatile Consumer<ByteString> onKeyRead = hash -> {};
   private int runningLookupCount;
   private boolean refreshing;
   private boolean refreshRequested;
@@ -170,6 +171,11 @@ public final class PeerKeys {
     return lookup.future();
   }
 
+  /** {@code listener} gets the certificate's hash of each key of the epoch that took a GET. */
+  void setReadListener(Consumer<ByteString> listener) {
+    onKeyRead = listener;
+  }
+
   /** Accepts a key of the current epoch for which a peer {@linkplain KeyAnnouncements vouches}. */
   void addAnnouncedKey(ByteString certificateHash) {
     clearCacheIfFull();
@@ -253,10 +259,12 @@ public final class PeerKeys {
       return;
     }
     ByteString certificate = record.getCertificate();
-    if (record.getPublicKey().size() == PeerTls.HASH_BYTES) {
-      listing.recordRead(identity.epoch, System.nanoTime());
+    ByteString hash = certificate.isEmpty() ? certificate : PeerTls.hashCertificate(certificate);
+    if (name.equals(ObjectNames.getPeerKeyName(identity.epoch, hash))) {
+      listing.recordRead(identity.epoch, System.nanoTime(), lookups.size() - waitingLookups.size());
+      onKeyRead.accept(hash);
     }
-    lookup.complete(certificate.isEmpty() ? certificate : PeerTls.hashCertificate(certificate));
+    lookup.complete(hash);
   }
 
   private void addKey(String name, ByteString certificateHash) {

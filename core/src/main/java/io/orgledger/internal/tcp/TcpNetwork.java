@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   private static final long LISTEN_TIMEOUT_SECONDS = 30;
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
+  private static final long TEST_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
 
   /**
@@ -104,6 +106,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     this.loop = loop;
     this.peerKeys = peerKeys;
     announcements = new KeyAnnouncements(peerKeys);
+    peerKeys.setReadListener(announcements::announceReadKey);
     SocketAddress parsed = Transport.parseAddress("listen address", address);
     InetSocketAddress resolved = new InetSocketAddress(parsed.host(), parsed.port());
     if (resolved.isUnresolved()) {
@@ -198,6 +201,13 @@ public final class TcpNetwork implements Network, AutoCloseable {
   public boolean isConnecting(String address) {
     Connection<PeerMessage> connection = connectionsByAddress.get(address);
     return connection != null && !connection.hasConnected();
+  }
+
+  @Override
+  public BooleanSupplier openTestConnection(String address) {
+    Connection<byte[]> connection = transport.connect(address, new IgnoringListener());
+    loop.schedule(TEST_CONNECTION_NANOS, () -> connection.close("the test has ended"));
+    return connection::hasConnected;
   }
 
   @Override
@@ -337,6 +347,19 @@ public final class TcpNetwork implements Network, AutoCloseable {
         .connection.attachSocket(socket, Connection.MAX_FRAME_BYTES);
   }
 
+  private static final class IgnoringListener implements Connection.Listener<byte[]> {
+    @Override
+    public byte[] decodeFrame(byte[] frame) {
+      return frame;
+    }
+
+    @Override
+    public void onMessage(byte[] message) {}
+
+    @Override
+    public void onClosed(CloseCause cause, String reason) {}
+  }
+
   private final class PeerListener implements Connection.Listener<PeerMessage> {
     private final Connection<PeerMessage> connection;
 
@@ -403,6 +426,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
       }
       connectionsByAddress.remove(address, connection);
       boolean isBulkConnection = bulkConnectionsByAddress.remove(address, connection);
+      announcements.recordLoss(address);
       failureCounter.increment();
       if (cause == CloseCause.DENIED || cause == CloseCause.UNREACHABLE) {
         warningLog.logWarning("cannot connect to peer {}: {}", address, reason);

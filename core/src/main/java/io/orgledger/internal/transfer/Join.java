@@ -49,6 +49,10 @@ final class Join {
       remainingLogIds = listOtherLogIds();
       submitRequest(remainingLogIds);
     }
+    if (transfers.isRelieving()) {
+      // Other members are likely to be overloaded too, and would wait for all keys of the first.
+      sendRequest(remainingLogIds);
+    }
     boolean isActive = receiver.pollActivity() || remainingLogIds.hasNext();
     quietTickCount = isActive ? 0 : quietTickCount + 1;
     return quietTickCount >= QUIET_TICK_COUNT;
@@ -65,11 +69,17 @@ final class Join {
         .iterator();
   }
 
+  private void sendRequest(Iterator<Long> logIds) {
+    if (logIds.hasNext()) {
+      outbox.getMessage(logIds.next(), 0).setProposalsRequested(true);
+    }
+  }
+
   private void submitRequest(Iterator<Long> logIds) {
     if (logIds.hasNext()) {
       transfers.submitInBackground(
           () -> {
-            outbox.getMessage(logIds.next(), 0).setProposalsRequested(true);
+            sendRequest(logIds);
             submitRequest(logIds);
             return 1;
           });

@@ -204,7 +204,9 @@ final class TakeoverTable implements Takeover.Host {
   /** The custodian repeats an offer that is dropped for lack of memory, or as another's key. */
   void receiveOffer(Offer offer) {
     String key = offer.getKey();
-    if (acknowledgeIfListed(offer) || offer.getPassed() || !keys.admitsKey(offer.getUrgent())) {
+    if (acknowledgeIfListed(offer)
+        || offer.getPassed()
+        || !(keys.admitsKey(offer.getUrgent()) || mayHaveReservedRound(offer))) {
       return;
     }
     boolean isUrgent = offer.getUrgent();
@@ -220,6 +222,18 @@ final class TakeoverTable implements Takeover.Host {
                   && keys.admitsKey(isUrgent, key, transfers.getUsedPermitCount())
                   && (isUrgent || placement.isTarget(key)));
     }
+  }
+
+  /**
+   * No other log can take a key whose round is reserved for this one (safety rule 36), so a full
+   * heap must not drop its offer. This log's earlier grants bound the number of such keys. An offer
+   * that was {@linkplain OfferAcknowledger#redirectOffer redirected} has no head.
+   */
+  private boolean mayHaveReservedRound(Offer offer) {
+    return offer.getPlanned()
+        && (offer.hasHead()
+            ? offer.getHead().getLogId() == placement.getLogId()
+            : offer.getUrgent());
   }
 
   /**

@@ -124,6 +124,11 @@ final class TransferScheduler {
         });
   }
 
+  /** Returns whether keys of an overloaded holder are waiting. */
+  boolean isRelieving() {
+    return reliefTaskCount > 0;
+  }
+
   /** While a log is sealed, its keys have no holder, so all permits are used whatever the load. */
   void setRecovering(boolean isRecovering) {
     this.isRecovering = isRecovering;
@@ -281,7 +286,7 @@ final class TransferScheduler {
     if (earliest == null || getUsedPermitCount() >= PERMIT_COUNT) {
       return false;
     }
-    pacer.setRelieving(reliefTaskCount > 0);
+    pacer.setRelieving(isRelieving());
     boolean hasPermit = pacer.hasPermit() && !hasFailoverBacklog();
     if (!hasPermit && scheduler.getNanos() - earliest.nanos() < 0) {
       return false;

@@ -5,6 +5,7 @@ import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.Release;
+import java.util.function.BooleanSupplier;
 
 /**
  * Spreads the feature level with every peer message, so that no data arrives before its level
@@ -59,6 +60,11 @@ public final class FeatureLevelNetwork implements Network {
   @Override
   public boolean isConnecting(String address) {
     return network.isConnecting(address);
+  }
+
+  @Override
+  public BooleanSupplier openTestConnection(String address) {
+    return network.openTestConnection(address);
   }
 
   @Override

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,31 @@ class PeerKeysTest {
 
     assertThat(replica.events).isEmpty();
     assertThat(reader.events).doesNotContain(MESSAGE);
+  }
+
+  @Test
+  void opensATestConnectionThatCarriesNoMessage() throws Exception {
+    Peer first = new Peer(true);
+    Peer second = new Peer(true);
+
+    while (!waitForTestConnection(first, second)) {
+      assertThat(first.events).isEmpty();
+    }
+
+    assertThat(second.events).isEmpty();
+  }
+
+  /** Returns false if the connection may have been closed before its handshake. */
+  private static boolean waitForTestConnection(Peer source, Peer target) throws Exception {
+    var hasConnected = new CompletableFuture<BooleanSupplier>();
+    source.loop.execute(
+        () ->
+            hasConnected.complete(
+                source.network.openTestConnection("127.0.0.1:" + target.network.getPort())));
+    for (int count = 0; count < 100 && !hasConnected.get().getAsBoolean(); count++) {
+      Thread.sleep(10);
+    }
+    return hasConnected.get().getAsBoolean();
   }
 
   @Test
@@ -219,6 +245,22 @@ class PeerKeysTest {
 
     assertThat(deliverMessage(neighbor, member, updates).getKeyAnnouncementsList()).hasSize(1);
     assertThat(deliverMessage(neighbor, member, updates).getKeyAnnouncementsList()).isEmpty();
+
+    waitUntilDelivered(joiner, member);
+    assertThat(member.readNames).doesNotContain(joiner.keys.getIdentity().getObjectName());
+  }
+
+  @Test
+  void passesOnAKeyThatItHasHadToRead() throws Exception {
+    raiseFeatureLevel();
+    Peer neighbor = new Peer(true);
+    Peer member = new Peer(true);
+    neighbor.waitUntilListed();
+    member.waitUntilListed();
+    Peer joiner = new Peer(true);
+
+    waitUntilDelivered(joiner, neighbor);
+    deliverMessage(neighbor, member, createGossip("neighbor:1", "other:1"));
 
     waitUntilDelivered(joiner, member);
     assertThat(member.readNames).doesNotContain(joiner.keys.getIdentity().getObjectName());

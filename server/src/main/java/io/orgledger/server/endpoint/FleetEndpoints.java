@@ -117,7 +117,10 @@ final class FleetEndpoints {
 
   private void refuseIfUnready() {
     OperationsEndpoints.refuseIfPresent(
-        replica.getUnreadyReason().filter(reason -> !reason.equals(Replica.DRAINING_REASON)));
+        replica
+            .getUnreadyReason()
+            .filter(reason -> !reason.equals(Replica.DRAINING_REASON))
+            .filter(reason -> !reason.equals(Replica.WITHDRAWN_REASON)));
   }
 
   private Reservation reserveScanMemory(int orgCount) {

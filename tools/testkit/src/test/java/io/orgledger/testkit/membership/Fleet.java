@@ -35,6 +35,7 @@ final class Fleet {
   boolean loaded;
   long maxViewDelayNanos;
   private long stallEndNanos;
+  private long lossEndNanos;
 
   long stallToleranceNanos = MembershipSettings.DEFAULT_STALL_TOLERANCE_NANOS;
 
@@ -220,6 +221,12 @@ final class Fleet {
 
   /** Runs for {@code millis}, and delays all messages until then. */
   void stallLinks(long millis) {
+    stallLinks(millis, millis);
+  }
+
+  /** Like {@link #stallLinks(long)}, but new connections open after {@code lossMillis}. */
+  void stallLinks(long millis, long lossMillis) {
+    lossEndNanos = world.getNanos() + MILLISECONDS.toNanos(lossMillis);
     stallEndNanos = world.getNanos() + MILLISECONDS.toNanos(millis);
     runForMillis(millis);
   }
@@ -236,6 +243,13 @@ final class Fleet {
     public void setListener(Listener listener) {
       this.listener = listener;
       process.getNetwork().setListener(listener);
+    }
+
+    /** Knows only the fault of {@link #stallLinks}, and fails with any other. */
+    @Override
+    public BooleanSupplier openTestConnection(String address) {
+      boolean opens = world.getNanos() >= lossEndNanos && world.getNanos() < stallEndNanos;
+      return () -> opens;
     }
 
     @Override

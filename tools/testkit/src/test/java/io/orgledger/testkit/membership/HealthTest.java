@@ -266,7 +266,6 @@ class HealthTest {
   }
 
   @Test
-  @ExpectedFailure(message = "forwarded large write")
   void relaysLargeWriteThatDirectLinkLoses() {
     startCluster(0, 3, 1);
     loaded
@@ -287,7 +286,6 @@ class HealthTest {
   }
 
   @Test
-  @ExpectedFailure(message = "writes to new keys")
   void servesEveryKeyWhileHeadsOfOneReplicaAreThrottled() {
     startCluster(0, 3, 1);
     store.addRule(

@@ -3,7 +3,6 @@ package io.orgledger.testkit.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.LatencyModel;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.SimulatedNetwork;
 import java.time.Duration;
@@ -181,11 +180,10 @@ class PartitionTest {
 
   /** After a packet loss of 1 s, Linux retransmits at up to 1.65 s. */
   @Test
-  @ExpectedFailure(message = "seals after the retransmissions")
   void toleratesRetransmissionDelayAfterPacketLossOfOneSecond() {
     Fleet fleet = Fleet.start(0, 3);
     for (int round = 0; round < 8; round++) {
-      fleet.stallLinks(1650);
+      fleet.stallLinks(1650, /* lossMillis= */ 990);
       fleet.runForMillis(5030);
     }
 

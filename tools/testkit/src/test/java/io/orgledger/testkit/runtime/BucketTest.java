@@ -29,11 +29,13 @@ import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
+import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.NotModified;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
 import io.orgledger.internal.store.ShardProbe;
+import io.orgledger.internal.store.ShortListing;
 import io.orgledger.internal.store.StoreClient;
 import java.net.URI;
 import java.nio.file.Path;
@@ -104,6 +106,25 @@ class BucketTest {
           .containsEntry(
               "store_requests_total{method=\"" + type + "\"}", stats.getRequestCount(type));
     }
+  }
+
+  @Test
+  void continuesAShortListing() throws Exception {
+    ObjectStore store = openBucket("a", "b").getStore();
+    for (int index = 0; index <= ShortListing.NAME_COUNT; index++) {
+      putObject(store, "changes/" + index, PutCondition.NONE);
+    }
+
+    Listed first = listPage(store, ShortListing.START_TOKEN);
+
+    assertThat(first.names()).hasSize(ShortListing.NAME_COUNT).startsWith("changes/0");
+    assertThat(listPage(store, first.continuationToken()).names())
+        .containsExactly("changes/" + ShortListing.NAME_COUNT);
+  }
+
+  private Listed listPage(ObjectStore store, String token) throws Exception {
+    return (Listed)
+        this.<ObjectStore.ListResult>awaitCallback(done -> store.list("changes/", token, done));
   }
 
   @Test

@@ -4,7 +4,6 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.testkit.simulation.SimulatedZones;
 import java.time.Duration;
@@ -31,7 +30,6 @@ class FullSuccessorScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = WRITE)
   void movesKeyWithReservedRoundToRestartedReplica() {
     scenario.world.getZones().setSelector(address -> SimulatedZones.FIRST_SET);
 

@@ -252,9 +252,23 @@ class StreamScenarioTest {
 
   @ParameterizedTest
   @CsvSource({"THROTTLE, 0", "NONE, 20"})
-  void sealsWithTombstonesOnlyAfterListing(StoreFault fault, long delaySeconds) {
+  void failsOverWhileListingsFailOrAreSlow(StoreFault fault, long delaySeconds) {
     Group group = startAttachedGroup(RARE_ROOTS);
     scenario.saveWrites(group.holder(), 100);
+    impairListings(fault, Duration.ofSeconds(delaySeconds));
+
+    group.holder().getProcess().crash();
+    group.writer().getProcess().crash();
+
+    scenario.saveWrites(group.successor(), 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"THROTTLE, 0", "NONE, 20"})
+  void sealsWithoutReservationsOnlyAfterListing(StoreFault fault, long delaySeconds) {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    scenario.saveWrites(group.holder(), 100);
+    store.getObjects().keySet().removeIf(ObjectNames::isReservationName);
     Runnable repairListings = impairListings(fault, Duration.ofSeconds(delaySeconds));
     group.holder().getProcess().crash();
     group.writer().getProcess().crash();
@@ -286,6 +300,11 @@ class StreamScenarioTest {
   @Test
   void keepsLogOpenAfterLongGapWhileListingsFail() {
     checkLogStaysOpenWithoutListings(40);
+  }
+
+  @Test
+  void keepsLogOpenAfterGapOfSeveralBlocksWhileListingsFail() {
+    checkLogStaysOpenWithoutListings(3 * ObjectNames.RESERVED_SLOT_COUNT);
   }
 
   private void checkLogStaysOpenWithoutListings(int deletedCount) {

@@ -17,13 +17,10 @@ so this one starts 2 s before its first trial, spans all six, and counts a succe
 **Cost.** Four requests for each attempt, and a field in `ProbeRequest` with its echo. An earlier release sends no echo, so its answer does not count.
 A process that stops during a probe, or a put that MinIO commits late, leaves 10 KB under one of 32 names until the next probe of that name.
 
-**Open.**
+**A peer link that lost only large packets** answered pings, so no relay was sought. After an unanswered message, at most every 5 s, direct pings and their acks are now padded until one is answered. No ping is added.
+The padding is the size of the link's largest recent message, up to 10 KB. A constant size would block the connections of a network that loses large packets everywhere, even if no message is large.
 
-- Throttling of one replica under one prefix starts no trial. A build that started one fixed that case, but withdrew a busy replica at its own rate limit, which an idle peer always beats (`keepsKeysOfReplicaThatExceedsItsOwnRateLimitForHeads`).
-- A peer link that loses only large packets answers pings, so no relay is sought. Padded pings would change the failure detector's traffic on every link. No fix was built.
-
-**Tests.** `HealthTest.withdrawsReplicaWhoseLargeBodiesAreLost`, with three opposite cases after it. `servesEveryKeyWhileHeadsOfOneReplicaAreThrottled` and
-`relaysLargeWriteThatDirectLinkLoses` are expected failures.
+**Tests.** `HealthTest.withdrawsReplicaWhoseLargeBodiesAreLost`, with three opposite cases after it. `relaysLargeWriteThatDirectLinkLoses` has the peer link.
 
 **A regression of that fix.** A tester, a model, killed the last healthy peer of such a replica. Every write failed for 13 to 14 s, because a withdrawn replica has no failure detector, and kept its fault for 12 s while it had peers.
 Those 12 s now need a peer that answers pings (`HealthTest.rejoinsInTimeWhileLargeBodiesAreLostIfLastPeerIsKilled`).
