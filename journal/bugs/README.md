@@ -40,6 +40,9 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A replica that was paused during an accepted zonal loss repeated invoice numbers](fixed/commit/paused-replica-misses-loss-epoch.md)
 - [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
 - [After an accepted zonal loss, a credited transfer stayed pending](fixed/commit/accepted-loss-leaves-transfer-pending.md)
+- [A wrong endpoint, or a new set, replaced what the zonal record knew](fixed/commit/zonal-record-is-overwritten.md)
+- [A zonal bucket that returned with old data kept erased content](fixed/commit/restored-zonal-bucket-keeps-erased-content.md)
+- [The feed returned erased content](fixed/commit/feed-returns-erased-content.md)
 - [A standby kept writes that an accepted zonal loss had dropped](fixed/commit/standby-copies-dropped-writes.md)
 - [After an accepted zonal loss, a lossless promotion lost later writes](fixed/commit/accepted-loss-repeats-archived-versions.md)
 - [One batch over many keys stopped every replica](fixed/commit/batch-stalls-protocol-thread.md)
@@ -287,6 +290,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [One saved write before a restore made it repeat invoice numbers](fixed/operations/write-before-restore-repeats-numbers.md)
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
 - [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
+- [A standby that was created again blocked webhooks and erasures](fixed/operations/recreated-standby-blocks-primary.md)
+- [No retry sent a webhook that a lossy promotion had parked](fixed/operations/parked-webhook-cannot-be-retried.md)
+- [A standby kept duplicated puts of erased content, and expired ids](fixed/operations/standby-has-no-sweeps.md)
+- [A promotion completed an erasure whose content was still in the history](fixed/operations/promotion-completes-erasure-early.md)
 - [`promote --require-primary` finished a lossy promotion](fixed/operations/repeated-promotion-stays-lossy.md)
 - [A delayed copy of a key left its writes out of a promoted feed](fixed/operations/late-copy-after-incomplete-promotion.md)
 - [After a loss of writes, an `entry_version` condition matched another value](fixed/operations/entry-version-repeats-after-loss.md)
@@ -479,6 +486,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [One failing object blocked all takeovers](fixed/store/failing-object-holds-slots.md)
 - [An interim response gave one invoice another's answer](fixed/store/interim-response-swaps-answers.md)
 - [Failing requests for import markers were no `problem`](fixed/store/marker-faults-unreported.md)
+- [Soft delete kept the content of a complete erasure](fixed/store/soft-delete-keeps-erased-content.md)
 - [Health probes left objects on MinIO](fixed/store/probe-objects-on-minio.md)
 - [The size probe rejected writes that fit the store](fixed/store/size-probe-rejects-fitting-write.md)
 - [One slow store response blocked all reads of a page](fixed/store/slow-download-blocks-page.md)
@@ -502,6 +510,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The documents contradicted each other](fixed/testing/documents-contradict.md)
 - [An emulator that had run out of file descriptors refused all writes](fixed/testing/emulator-exhausts-descriptors.md)
 - [One damaged byte made the emulator lose later puts](fixed/testing/emulator-spreads-damage.md)
+- [Three searches for erased content did not decompress objects](fixed/testing/searches-skip-compressed-content.md)
 - [A backlog of id merges was reported as a memory leak](fixed/testing/merge-backlog-reported-as-leak.md)
 - [`simulate` turned off the logging of its JVM](fixed/testing/simulate-log-level.md)
 - [The simulator injected a partition after its faults had ended](fixed/testing/simulated-latency-is-a-partition.md)

@@ -6,10 +6,6 @@ Independent testers, all models, showed these on real processes of 0.3.0. No fix
 
 | Symptom | Cause | Test |
 | --- | --- | --- |
-| The feed returns erased content | `PartitionRead` hides only the erasures that a manifest has | `ErasedContentScenarioTest` |
-| A promotion completes an erasure early | The head completes it, while the archive's erasure is skipped | `ErasedContentScenarioTest` |
-| A restored zonal bucket keeps content | `LogChecker` lists zonal buckets only for retired logs | `ErasedContentScenarioTest` |
-| Soft delete keeps content | The retry of the refused deletion gets 404, which counts as deleted | `SoftDeletionTest`, without the start-up probe |
 | A receiver cannot be erased | `clearKey` writes every receipt again | `ReceiptErasureTest` |
 
 ## What other fixes have left

@@ -12,6 +12,6 @@ The simulator accepts that timeout from a store read, and still requires each re
 
 **Rejected.** Waiting without a limit: `fsck` has no timeout of its own there, and a tool's timeout would not name the buckets.
 
-**Left.** A takeover answers such a failure with `corrupt_state`, which is retryable.
+**The same mistake elsewhere.** A takeover answered such a failure with `corrupt_state`, and `fsck` reported the root as corrupt. The takeover now reads again until its calls time out, and `fsck` reports `unreadable`.
 
-**Test.** `ZonalScenarioTest.timesOutAndNamesEmptiedBucketIfReadCannotDecideSingleCopy`.
+**Test.** `ZonalScenarioTest.timesOutAndNamesEmptiedBucketIfReadCannotDecideSingleCopy` and `reportsNoCorruptionWhileTakeoverCannotReadBuckets`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.SavedRequest;
+import io.orgledger.harness.ZstdFrames;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -75,9 +76,10 @@ class ErasureApiTest {
 
   private String readBucket(String path) throws IOException, InterruptedException {
     URI uri = source.emulator.getEndpoint().resolve("/ledger" + path);
-    return HTTP.send(
-            HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString(ISO_8859_1))
-        .body();
+    byte[] body =
+        HTTP.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray())
+            .body();
+    return new String(ZstdFrames.expandFrames(body), ISO_8859_1);
   }
 
   private void assertRetriesAreErased(TestDeployment deployment) throws Exception {

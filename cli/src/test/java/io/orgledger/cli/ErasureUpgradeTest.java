@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.cli.FleetRecording.Exchange;
 import io.orgledger.harness.ChildProcess;
+import io.orgledger.harness.ZstdFrames;
 import io.orgledger.testkit.cluster.LocalCluster;
 import io.orgledger.testkit.cluster.LocalStore;
 import io.orgledger.testkit.cluster.ProcessSettings;
@@ -68,6 +69,7 @@ class ErasureUpgradeTest {
       format2Fleet.addReplicas(1);
       writeIdPages(format2Fleet.getUrls().get(0), "paged", "format2");
       format2Fleet.getReplicas().get(0).terminate();
+      assertThat(listObjectsWithMarker()).isNotEmpty();
       var upgraded = newFleet.startReplica("upgraded");
       newFleet.waitUntilReady(upgraded);
       URI url = upgraded.getUrl();
@@ -176,7 +178,10 @@ class ErasureUpgradeTest {
 
   private List<String> listObjectsWithMarker() {
     return GoldenFleet.readBucket(store.getAddress().location()).entrySet().stream()
-        .filter(object -> object.getValue().toString(ISO_8859_1).contains(MARKER))
+        .filter(
+            object ->
+                new String(ZstdFrames.expandFrames(object.getValue().toByteArray()), ISO_8859_1)
+                    .contains(MARKER))
         .map(Map.Entry::getKey)
         .toList();
   }

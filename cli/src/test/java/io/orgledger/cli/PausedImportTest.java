@@ -9,6 +9,7 @@ import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.api.StoreWriter.ImportStatus;
+import io.orgledger.harness.ZstdFrames;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.direct.DirectStoreWriter;
@@ -63,6 +64,7 @@ class PausedImportTest {
       CompletableFuture<ImportStatus> firstStatus = first.importKey("acme", content);
       paused.get();
       assertThat(second.importKey("acme", content).get()).isEqualTo(ImportStatus.CREATED);
+      assertThat(listObjectsWithMarker()).isNotEmpty();
       deployment.startReplica();
       deployment.sendRequest("DELETE", "/v1/orgs/acme", "");
       waitUntil(
@@ -83,7 +85,10 @@ class PausedImportTest {
 
   private List<String> listObjectsWithMarker() {
     return GoldenFleet.readBucket(deployment.getLocation()).entrySet().stream()
-        .filter(object -> object.getValue().toString(ISO_8859_1).contains(MARKER))
+        .filter(
+            object ->
+                new String(ZstdFrames.expandFrames(object.getValue().toByteArray()), ISO_8859_1)
+                    .contains(MARKER))
         .map(Map.Entry::getKey)
         .toList();
   }

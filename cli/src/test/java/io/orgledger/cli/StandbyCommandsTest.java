@@ -109,6 +109,7 @@ class StandbyCommandsTest {
     assertThatThrownBy(standby::startReplica).hasMessageContaining("run 'orgledger promote' first");
     standby.stopReplica();
     expectJson(0, primary.importText("{'org':'imported','meters':{'m':{'total':'7'}}}"));
+    waitUntil(() -> standby.runCommand("get", "--entries", "erased").out().contains("secret"));
     primary.sendRequest("DELETE", "/v1/orgs/erased", "");
     waitUntil(() -> isErased(primary));
     assertThat(standby.runCommand("get", "--entries", "erased").out()).doesNotContain("secret");

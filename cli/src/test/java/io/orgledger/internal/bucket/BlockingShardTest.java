@@ -15,6 +15,7 @@ import io.orgledger.internal.store.ObjectStore.PutCondition;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -49,6 +50,27 @@ class BlockingShardTest {
                 .putObject("name", ByteString.EMPTY, PutCondition.NONE))
         .isInstanceOf(Accepted.class);
     assertThat(attemptCount[0]).isEqualTo(4);
+  }
+
+  @Test
+  void refusesSoftDeleteIfResponseToFirstDeletionIsLost() {
+    NavigableMap<String, Found> objects = new TreeMap<>();
+    int[] attemptCount = {0};
+    var store =
+        new ForwardingObjectStore(new InMemoryObjectStore(objects, Runnable::run, 1)) {
+          @Override
+          public void delete(List<String> names, Consumer<DeleteResult> callback) {
+            Retention retention =
+                objects.keySet().removeAll(names) ? Retention.RETAINED : Retention.UNKNOWN;
+            callback.accept(
+                ++attemptCount[0] == 1
+                    ? new Failed(FailureKind.TRANSIENT, "reset")
+                    : new Deleted(retention));
+          }
+        };
+
+    assertThatThrownBy(() -> new BlockingShard(store, "azure://account/ledger").probeConditions())
+        .hasMessageContaining("has soft delete for blobs enabled");
   }
 
   @ParameterizedTest

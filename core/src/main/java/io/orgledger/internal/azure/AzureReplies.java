@@ -16,6 +16,7 @@ import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
 import io.orgledger.internal.store.ObjectStore.Rejected;
+import io.orgledger.internal.store.ObjectStore.Retention;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -65,21 +66,21 @@ final class AzureReplies {
     return new Listed(names, marker.isEmpty() ? null : marker);
   }
 
-  /** The start-up probe deletes its objects, so an account with soft delete is refused then. */
+  /** Only the first deletion of a blob shows whether soft delete keeps it. */
   static DeleteResult parseDeleteReply(int blobCount, HttpReply reply) {
     if (reply.status() != 202) {
       return describeReply(reply);
     }
     int deletedCount = 0;
+    Retention retention = Retention.UNKNOWN;
     for (Matcher part = PART.matcher(reply.body().toStringUtf8()); part.find(); deletedCount++) {
       int status = Integer.parseInt(part.group(1));
       Matcher codeHeader = ERROR_CODE.matcher(part.group(2));
       String code = codeHeader.find() ? codeHeader.group(1) : "";
       if (SOFT_DELETION.matcher(part.group(2)).find()) {
-        return new Failed(
-            FailureKind.PERMANENT,
-            "the account has soft delete for blobs enabled, which would keep all erased content:"
-                + " disable it");
+        retention = Retention.RETAINED;
+      } else if (status == 202 && retention == Retention.UNKNOWN) {
+        retention = Retention.NONE;
       }
       if (status != 202 && !(status == 404 && code.equals(NOT_FOUND))) {
         return new Failed(
@@ -87,7 +88,7 @@ final class AzureReplies {
       }
     }
     return deletedCount == blobCount
-        ? new Deleted()
+        ? new Deleted(retention)
         : new Failed(
             FailureKind.TRANSIENT, deletedCount + " responses to " + blobCount + " deletions");
   }

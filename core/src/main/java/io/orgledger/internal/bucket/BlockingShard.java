@@ -15,6 +15,7 @@ import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -24,6 +25,7 @@ import io.orgledger.internal.store.ObjectStore.ListResult;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.ObjectStore.Retention;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -56,6 +58,7 @@ public final class BlockingShard {
   private static final long CALLBACK_TIMEOUT_SECONDS = 30;
 
   private static final int THREAD_COUNT = 32;
+  private static final int MAX_PROBE_DELETION_COUNT = 10;
 
   private final ObjectStore store;
   private final String description;
@@ -134,7 +137,30 @@ public final class BlockingShard {
       store.delete(names, deleted -> {});
       throw e;
     }
-    deleteObjects(names);
+    probeDeletion(names);
+  }
+
+  /** The retry of a deletion whose response was lost shows no soft delete. */
+  private void probeDeletion(List<String> names) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      var deleted =
+          (Deleted)
+              this.<DeleteResult>retryRequest(
+                  "delete " + names.get(0), callback -> store.delete(names, callback));
+      if (deleted.retention() == Retention.NONE) {
+        return;
+      }
+      if (deleted.retention() == Retention.RETAINED) {
+        throw Futures.newFailure(
+            description
+                + " has soft delete for blobs enabled, which would keep all erased content: disable it");
+      }
+      if (attemptCount == MAX_PROBE_DELETION_COUNT) {
+        throw Futures.newFailure(
+            description + " found no object in " + attemptCount + " deletions of " + names.get(0));
+      }
+      putObject(names.get(0), ByteString.EMPTY, PutCondition.NONE);
+    }
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ShardPlacement;
 import io.orgledger.internal.store.StoreCapabilities;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -80,7 +82,14 @@ final class ShardedObjectStore implements ObjectStore {
           results.add(result);
           if (results.size() == namesByShard.size()) {
             callback.accept(
-                results.stream().filter(Failed.class::isInstance).findFirst().orElse(result));
+                results.stream()
+                    .filter(Failed.class::isInstance)
+                    .findFirst()
+                    .orElseGet(
+                        () ->
+                            Collections.max(
+                                results,
+                                Comparator.comparing(deleted -> ((Deleted) deleted).retention()))));
           }
         };
     namesByShard.forEach(

@@ -70,7 +70,10 @@ public final class Delays {
   static StoredOutboxEntry retryEntry(StoredOutboxEntry entry, long nowMillis) {
     StoredOutboxEntry.Builder retried = adjustToClock(entry, nowMillis);
     if (entry.getNextAttemptMillis() == 0) {
-      retried.clearFirstAttemptMillis().clearClockStepMillis();
+      // Without a time, an entry that a loss has parked before any attempt would be parked again.
+      retried
+          .setFirstAttemptMillis(entry.getAttemptCount() == 0 ? nowMillis : 0)
+          .clearClockStepMillis();
     }
     return startDelay(retried, nowMillis, 0).build();
   }

@@ -275,8 +275,11 @@ final class LogChecker {
               if (result instanceof LogReader.Records records) {
                 addListings(logId, records.image());
               } else if (isInPartition(logId)) {
-                String reason = ((LogReader.Unreadable) result).reason();
-                run.report(Finding.Kind.CORRUPT, ObjectNames.getRootName(logId), reason);
+                var log = (LogReader.Unreadable) result;
+                run.report(
+                    log.isTransient() ? Finding.Kind.UNREADABLE : Finding.Kind.CORRUPT,
+                    ObjectNames.getRootName(logId),
+                    log.reason());
               }
               onDone.run();
             });

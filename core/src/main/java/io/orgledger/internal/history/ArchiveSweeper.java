@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the files and large records that a delayed put has stored again after an erasure (safety
- * rule 52). It sweeps one partition at a time, for all of its waiting keys.
+ * rule 52), and its markers. It sweeps one partition at a time, for all of its waiting keys.
  */
 public final class ArchiveSweeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSweeper.class);
@@ -92,7 +92,9 @@ public final class ArchiveSweeper {
         record ->
             record.getVersion() < sweep.erasure().getVersion()
                 || record.getTime() < sweep.erasure().getChangeTime(),
-        onDeleted);
+        () ->
+            ErasureMarkers.deleteMarkers(
+                task.store, sweep.key(), sweep.erasure().getChangeTime(), onDeleted));
   }
 
   private static void deleteUnreferencedFiles(ArchiveTask task, int partition, Runnable onDeleted) {

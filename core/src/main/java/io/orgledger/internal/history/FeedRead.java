@@ -2,10 +2,13 @@ package io.orgledger.internal.history;
 
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ChangeRecord;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -78,17 +81,24 @@ public final class FeedRead {
               }
             });
     int first = start.firstPartition();
-    IntervalListing.load(
+    // A marker is deleted after the records, so it is listed before the manifests are read.
+    ErasureMarkers.listMarkers(
         task.store,
-        listing ->
-            StoredManifest.reloadAll(
-                task,
-                StoredManifest.listAbsent().subList(first, first + start.positions().size()),
-                manifests -> new Attempt(task, listing, manifests).readStep(1)));
+        ObjectNames.ERASURE_MARKER_PREFIX,
+        markers ->
+            IntervalListing.load(
+                task.store,
+                listing ->
+                    StoredManifest.reloadAll(
+                        task,
+                        StoredManifest.listAbsent()
+                            .subList(first, first + start.positions().size()),
+                        manifests -> new Attempt(task, markers, listing, manifests).readStep(1))));
   }
 
   private final class Attempt {
     private final ArchiveTask task;
+    private final Map<String, Long> erasureTimesByKey = new HashMap<>();
     private final IntervalListing listing;
     private final List<StoredManifest> manifests;
     private final List<PartitionCursor> positions = new ArrayList<>(start.positions());
@@ -100,7 +110,12 @@ public final class FeedRead {
     private long remainingBytes = limits.maxBytes;
     private long heapBytes;
 
-    Attempt(ArchiveTask task, IntervalListing listing, List<StoredManifest> manifests) {
+    Attempt(
+        ArchiveTask task,
+        List<ErasureMarkers.Marker> markers,
+        IntervalListing listing,
+        List<StoredManifest> manifests) {
+      markers.forEach(marker -> erasureTimesByKey.merge(marker.key(), marker.time(), Math::max));
       this.task = task;
       this.listing = listing;
       this.manifests = manifests;
@@ -153,7 +168,7 @@ public final class FeedRead {
                 subtask.finish();
                 onRead.accept(result);
               })
-          .start(maxCount);
+          .start(maxCount, erasureTimesByKey);
     }
 
     private void finishPage() {

@@ -222,8 +222,8 @@ public final class InboxWindow {
     }
   }
 
-  /** Adds the records that the standby's archive lacks. Their erasures are then pending there. */
-  public void archiveRecords(Runnable onArchived) {
+  /** Adds the records that the standby's archive lacks. Passes on its pending erasures. */
+  public void archiveRecords(Consumer<List<ChangeRecord>> onArchived) {
     task.releaseLargeRecords();
     task.releaseStep();
     StoredManifest.ofAbsent(inbox.partition())
@@ -232,14 +232,14 @@ public final class InboxWindow {
             archive -> {
               archive.checkEndTime(ARCHIVE_DESCRIPTION, appliedTime);
               if (archive.manifest().getEndTime() >= window.getEndTime()) {
-                onArchived.run();
+                onArchived.accept(archive.manifest().getPendingErasuresList());
               } else {
                 archive.sweepGarbage(task, () -> addRun(archive, onArchived));
               }
             });
   }
 
-  private void addRun(StoredManifest archive, Runnable onAdded) {
+  private void addRun(StoredManifest archive, Consumer<List<ChangeRecord>> onAdded) {
     var update = new ManifestUpdate(task, archive, settings);
     if (archive.etag() == null) {
       update.next.setStartTime(inbox.manifest().getStartTime());
@@ -256,7 +256,36 @@ public final class InboxWindow {
         READ_AHEAD_BYTES,
         sources ->
             new RunCopy(inboxTask, update, settings)
-                .copyWindow(inbox, missing, sources, () -> update.commit(unused -> onAdded.run())));
+                .copyWindow(
+                    inbox,
+                    missing,
+                    sources,
+                    () ->
+                        update.commit(
+                            added -> onAdded.accept(added.manifest().getPendingErasuresList()))));
+  }
+
+  /** Applies the archive's pending erasures, and deletes the files that they have replaced. */
+  public void applyErasures(Runnable onApplied) {
+    task.releaseStep();
+    StoredManifest.ofAbsent(inbox.partition())
+        .reload(
+            task,
+            archive ->
+                archive.sweepGarbage(
+                    task,
+                    () -> {
+                      if (archive.manifest().getPendingErasuresCount() == 0) {
+                        onApplied.run();
+                        return;
+                      }
+                      var update = new ManifestUpdate(task, archive, settings);
+                      PartitionEraser.applyErasures(
+                          update,
+                          settings,
+                          /* maxTime= */ Long.MAX_VALUE,
+                          () -> update.commit(unused -> onApplied.run()));
+                    }));
   }
 
   /**

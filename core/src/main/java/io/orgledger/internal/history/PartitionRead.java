@@ -26,6 +26,7 @@ final class PartitionRead {
   private final HistoryManifest manifest;
   private final Consumer<ArchiveResult> callback;
   private int remainingCount;
+  private Map<String, Long> markedTimesByKey = Map.of();
 
   PartitionRead(
       ArchiveTask task,
@@ -46,11 +47,15 @@ final class PartitionRead {
   }
 
   void start() {
-    start(Integer.MAX_VALUE);
+    start(Integer.MAX_VALUE, Map.of());
   }
 
-  /** Ends the page after {@code recordCount} records. */
-  void start(int recordCount) {
+  /**
+   * Ends the page after {@code recordCount} records. Omits each key's records before its time in
+   * {@code markedTimesByKey}, as it does for the manifest's pending erasures.
+   */
+  void start(int recordCount, Map<String, Long> markedTimesByKey) {
+    this.markedTimesByKey = markedTimesByKey;
     remainingCount = recordCount;
     long afterTime =
         cursor.equals(PartitionCursor.OLDEST) ? manifest.getStartTime() : cursor.time();
@@ -106,7 +111,9 @@ final class PartitionRead {
     var collector =
         new RecordCollector(
             maxBytes,
-            record -> record.getTime() >= erasureTimesByKey.getOrDefault(record.getKey(), 0L),
+            record ->
+                record.getTime() >= erasureTimesByKey.getOrDefault(record.getKey(), 0L)
+                    && record.getTime() >= markedTimesByKey.getOrDefault(record.getKey(), 0L),
             record -> --remainingCount <= 0);
     ChangeSource.openRuns(
         task,

@@ -34,6 +34,7 @@ final class Eraser {
   private final ErasureWatcher archive;
   private final PageSweeper pageSweeper;
   private final ArchiveSweeper archiveSweeper;
+  private final ErasureMarkerWriter markers;
   private final SweepSchedule sweeps;
   private final Metrics.Counter completionCount;
   private final Map<HeldKey, Entry> entries = new LinkedHashMap<>();
@@ -60,7 +61,9 @@ final class Eraser {
       ErasureWatcher archive,
       PageSweeper pageSweeper,
       ArchiveSweeper archiveSweeper,
+      ErasureMarkerWriter markers,
       Metrics metrics) {
+    this.markers = markers;
     this.checkpointer = checkpointer;
     this.purger = purger;
     this.archive = archive;
@@ -104,6 +107,7 @@ final class Eraser {
     long version = state.getErasure().getVersion();
     if (version > entry.startedVersion) {
       entry.startedVersion = version;
+      markers.addErasure(held, state.getErasure());
       held.getListing()
           .runAfterSave(
               version,

@@ -91,6 +91,10 @@ public final class HeadWriter {
               || changes.hasStandby())) {
         return null;
       }
+      if (state.isErasurePending()) {
+        // The previous holder may not have stored the erasure's marker (safety rule 52).
+        return null;
+      }
       long firstNanos = scheduler.getNanos();
       // The callback of an answer may add a call.
       for (Call call : List.copyOf(calls)) {

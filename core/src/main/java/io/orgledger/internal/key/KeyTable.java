@@ -167,8 +167,17 @@ public final class KeyTable {
             log.getChanges().getSettings());
     var archiveSweeper =
         new ArchiveSweeper(new ScopedScheduler(scheduler, lifetime), backgroundStore);
+    var erasureMarkers = new ErasureMarkerWriter(log, headReads);
     eraser =
-        new Eraser(scheduler, checkpointer, purger, archive, pageSweeper, archiveSweeper, metrics);
+        new Eraser(
+            scheduler,
+            checkpointer,
+            purger,
+            archive,
+            pageSweeper,
+            archiveSweeper,
+            erasureMarkers,
+            metrics);
     var logScheduler = new ScopedScheduler(scheduler, lifetime);
     var expiredResults = new ExpiredResultRemover(logScheduler, loader, checkpointer);
     format1Erasures =
@@ -182,7 +191,7 @@ public final class KeyTable {
               eraser.updateKey(held);
               checkpointer.forceCheckpoint(held);
             });
-    var committer = new OutcomeCommitter(scheduler, log, router, this::onWrite);
+    var committer = new OutcomeCommitter(scheduler, log, router, erasureMarkers, this::onWrite);
     postStallBarrier = new PostStallBarrier(log, scheduler.getNanos());
     timers =
         new TimerQueue(

@@ -32,14 +32,20 @@ final class OutcomeCommitter {
   private final Scheduler scheduler;
   private final LogWriter log;
   private final Router router;
+  private final ErasureMarkerWriter erasureMarkers;
   private final ObjLongConsumer<HeldKey> onWrite;
 
   /** Creates a committer; {@code onWrite} gets each key that has a new write, and the time. */
   OutcomeCommitter(
-      Scheduler scheduler, LogWriter log, Router router, ObjLongConsumer<HeldKey> onWrite) {
+      Scheduler scheduler,
+      LogWriter log,
+      Router router,
+      ErasureMarkerWriter erasureMarkers,
+      ObjLongConsumer<HeldKey> onWrite) {
     this.scheduler = scheduler;
     this.log = log;
     this.router = router;
+    this.erasureMarkers = erasureMarkers;
     this.onWrite = onWrite;
   }
 
@@ -62,7 +68,9 @@ final class OutcomeCommitter {
             afterSave.run();
           }
         };
-    Runnable answer = held.isAwaitingMarker() ? () -> held.runAfterMarker(sendAnswer) : sendAnswer;
+    Runnable answer =
+        erasureMarkers.delayAnswer(
+            held, held.isAwaitingMarker() ? () -> held.runAfterMarker(sendAnswer) : sendAnswer);
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
       call.markPossiblyApplied();
     }

@@ -120,7 +120,7 @@ public record PageCollector(PageStore pages, String key) {
                   .filter(name -> !audit.reachableNames().contains(name))
                   .filter(name -> !keptNames.contains(name))
                   .toList(),
-              () -> callback.accept(!pages.hasCreatedVersion()));
+              () -> pages.checkDeletionsPermanent(key, callback));
         });
   }
 

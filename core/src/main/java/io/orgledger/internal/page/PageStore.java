@@ -25,9 +25,13 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica's page I/O and cache. */
 public final class PageStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PageStore.class);
+
   /** Follows {@code accountName} in the name of the account for the loads of failing keys. */
   public static final String RETRY_ACCOUNT_SUFFIX = "_retries";
 
@@ -49,6 +53,7 @@ public final class PageStore {
   private final Metrics.Counter deleteCount;
   private final List<Consumer<String>> transferListeners = new ArrayList<>();
   private final Uploader uploader;
+  private boolean hasWarnedOfRetention;
   private BiFunction<String, Long, Uploader.LogConfirmation> confirmations =
       (key, round) -> Uploader.LogConfirmation.NONE;
   private WriteSizeProbe sizeProbe = WriteSizeProbe.UNLIMITED;
@@ -469,9 +474,25 @@ public final class PageStore {
     background.client().deleteGarbage(addresses.stream().map(PageAddress::getObjectName).toList());
   }
 
-  /** Returns whether the bucket keeps the versions of deleted pages. */
-  boolean hasCreatedVersion() {
-    return background.client().getHealth().hasCreatedVersion();
+  /**
+   * Reports whether the deletions so far have left no copy. The responses to those may be lost, or
+   * have gone to other processes, so this needs a probe.
+   */
+  void checkDeletionsPermanent(String key, Consumer<Boolean> callback) {
+    StoreClient client = background.client();
+    if (client.getHealth().hasCreatedVersion()) {
+      callback.accept(false);
+      return;
+    }
+    client.probeRetention(
+        ObjectNames.getRetentionProbeName(key),
+        problem -> {
+          if (problem != null && !hasWarnedOfRetention) {
+            LOGGER.warn("{}", problem);
+          }
+          hasWarnedOfRetention = problem != null;
+          callback.accept(problem == null);
+        });
   }
 
   void deleteObjects(List<String> names, Runnable onDeleted) {

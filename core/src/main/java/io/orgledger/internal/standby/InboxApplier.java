@@ -15,9 +15,16 @@ final class InboxApplier {
   private final StandbyKeys keys;
   private final RecordApplier records;
   private final CopyQueue copies;
+  private final StandbySweeper sweeper;
   private final Metrics metrics;
 
-  InboxApplier(Replication replication, StandbyKeys keys, CopyQueue copies, Metrics metrics) {
+  InboxApplier(
+      Replication replication,
+      StandbyKeys keys,
+      CopyQueue copies,
+      StandbySweeper sweeper,
+      Metrics metrics) {
+    this.sweeper = sweeper;
     this.keys = keys;
     this.copies = copies;
     this.replication = replication;
@@ -102,11 +109,12 @@ final class InboxApplier {
                 onArchived);
     // The primary's retention can exceed the default, so nothing expires until it is known.
     long expiryMillis = progress.getRetentionMillis() == 0 ? 0 : keys.getExpiryMillis();
-    // A promotion leaves the archive's erasures and merges to the replicas.
-    window.archiveRecords(
+    // A promotion leaves the merges to the replicas. The heads report its erasures as complete.
+    Runnable maintain =
         Progress.isFrozen(progress)
-            ? saveProgress
-            : () -> window.maintainArchive(expiryMillis, metrics, saveProgress));
+            ? () -> window.applyErasures(saveProgress)
+            : () -> window.maintainArchive(expiryMillis, metrics, saveProgress);
+    window.archiveRecords(erasures -> sweeper.addErasures(erasures, maintain));
   }
 
   static InboxWindow.Reader createReader(Replication replication) {

@@ -20,16 +20,23 @@ final class KeyPages {
 
   /** Passes each page to {@code consumer}, with the task that reads the next. */
   void readPages(BiConsumer<List<String>, Runnable> consumer, Runnable onRead) {
+    readPage(
+        (keys, isLast) ->
+            consumer.accept(keys, isLast ? onRead : () -> readPages(consumer, onRead)));
+  }
+
+  /** Passes on the keys of the next page, and whether it is the last. */
+  void readPage(BiConsumer<List<String>, Boolean> callback) {
     listing.readPage(
         store,
         settings.getCopyBatchSize() * HistoryNames.PARTITION_COUNT / settings.partitions().size(),
         () -> {},
         page ->
-            consumer.accept(
+            callback.accept(
                 page.entries().stream()
                     .map(KeyListing.Entry::key)
                     .filter(settings::containsKey)
                     .toList(),
-                page.nextCursor() == null ? onRead : () -> readPages(consumer, onRead)));
+                page.nextCursor() == null));
   }
 }

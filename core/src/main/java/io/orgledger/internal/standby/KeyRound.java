@@ -215,6 +215,16 @@ final class KeyRound implements Uploader.LogConfirmation {
     saveState(this::finishTask);
   }
 
+  /** Starts this round, so that all unreachable pages are of earlier ones, and deletes those. */
+  void sweepPages() {
+    if (state.getVersion() == 0) {
+      // The head is absent or damaged. The key's next copy deletes its pages.
+      end(new Saved());
+    } else {
+      putHead(source.getSnapshot(), () -> states.collectPages(key, this::finishWork));
+    }
+  }
+
   /** Ends the task without changes, after the work that an interrupted round has left. */
   void finishWork() {
     if (state.isErasurePending()) {

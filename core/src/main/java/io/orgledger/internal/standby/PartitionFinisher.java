@@ -27,6 +27,7 @@ final class PartitionFinisher {
   private final long historyStartTime;
   private final List<Integer> partitions;
   private final CopyQueue copies;
+  private final StandbySweeper sweeper;
   private final InboxApplier applier;
   private final InboxCheck inbox;
 
@@ -42,7 +43,8 @@ final class PartitionFinisher {
     var keys = new StandbyKeys(replication);
     var metrics = new Metrics();
     copies = new CopyQueue(replication, keys, copiesKeys, metrics);
-    applier = new InboxApplier(replication, keys, copies, metrics);
+    sweeper = new StandbySweeper(replication, keys);
+    applier = new InboxApplier(replication, keys, copies, sweeper, metrics);
     inbox = new InboxCheck(replication);
   }
 
@@ -56,7 +58,7 @@ final class PartitionFinisher {
       onFinished.run();
       return;
     }
-    Runnable close = () -> closeInboxes(onFinished);
+    Runnable close = () -> sweeper.transferSweeps(() -> closeInboxes(onFinished));
     if (copiesKeys && damagedKeys == null) {
       new StandbyKeyCheck(replication).findDamagedKeys(found -> copyKeys(found, close));
     } else if (copiesKeys && damagedKeys != null) {

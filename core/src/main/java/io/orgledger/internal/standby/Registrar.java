@@ -10,7 +10,12 @@ import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.proto.StandbyProgress.Phase;
 import io.orgledger.internal.proto.StandbyRegistration;
 import io.orgledger.internal.store.Standbys;
+import io.orgledger.internal.store.StoreClient;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Registers a standby with its primary, and then keeps that registration current. The primary's
@@ -20,12 +25,14 @@ public final class Registrar {
   static final String DETACHED_REFUSAL =
       "this standby was detached, and may lack writes: replicate to an empty location";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(Registrar.class);
   private static final long MAX_INITIAL_LAG_MICROS = SECONDS.toMicros(30);
 
   private final Replication replication;
   private final ClusterLink standby;
   private final PrimaryLogs logs;
   private final SettingsCopier settings;
+  private boolean hasRemovedPredecessors;
 
   Registrar(Replication replication, ClusterLink standby) {
     this.replication = replication;
@@ -78,6 +85,8 @@ public final class Registrar {
   void runStep(Phase phase, ArchiveListing listing, Runnable onDone) {
     if (replication.getStandbyCluster().getOrigin().getIsDetached()) {
       replication.fail(DETACHED_REFUSAL);
+    } else if (!hasRemovedPredecessors) {
+      removePredecessors(() -> runStep(phase, listing, onDone));
     } else if (phase != Phase.PHASE_COPYING_HISTORY) {
       publishProgress(
           () -> {
@@ -96,6 +105,45 @@ public final class Registrar {
     } else {
       saveRetention(listing, onDone);
     }
+  }
+
+  /**
+   * Removes the registrations of other clusters at this standby's location. Their objects are gone,
+   * so the primary would wait for them forever.
+   */
+  private void removePredecessors(Runnable onRemoved) {
+    Set<Long> removedIds = new TreeSet<>();
+    StoreClient store = replication.createPrimaryClient();
+    replication.updatePrimaryCluster(
+        primary -> {
+          ClusterRecord.Builder next = primary.toBuilder();
+          for (StandbyRegistration registration : primary.getStandbysList()) {
+            ClusterLink link = registration.getStandby();
+            if (link.getClusterId() != standby.getClusterId()
+                && link.getUrlsList().equals(standby.getUrlsList())
+                && link.getEndpointsList().equals(standby.getEndpointsList())) {
+              removedIds.add(link.getClusterId());
+              removeRegistration(next, link.getClusterId());
+            }
+          }
+          return next.build();
+        },
+        primary -> {
+          hasRemovedPredecessors = true;
+          ConcurrentTasks.runAll(
+              replication.scheduler,
+              removedIds,
+              /* concurrency= */ 1,
+              (id, onDone) -> {
+                LOGGER.warn(
+                    "detached the standby with cluster id {}, which {} no longer holds",
+                    Long.toHexString(id),
+                    Standbys.describeLink(standby));
+                store.listAll(
+                    StandbyNames.getImportPrefix(id), names -> store.deleteAll(names, onDone));
+              },
+              onRemoved);
+        });
   }
 
   private void registerStandby(Runnable onRegistered) {

@@ -26,6 +26,8 @@ public final class Replicator {
   private final Shipper shipper;
   private final StandbyKeys keys;
   private final CopyQueue copies;
+  private final StandbySweeper sweeper;
+  private final StandbyIdExpirer idExpirer;
   private final InboxApplier applier;
 
   /** Only the process with the first partition has one. */
@@ -50,7 +52,9 @@ public final class Replicator {
     shipper = new Shipper(replication, settings.partitions());
     keys = new StandbyKeys(replication);
     copies = new CopyQueue(replication, keys, /* copiesKeys= */ true, metrics);
-    applier = new InboxApplier(replication, keys, copies, metrics);
+    sweeper = new StandbySweeper(replication, keys);
+    idExpirer = new StandbyIdExpirer(replication, keys);
+    applier = new InboxApplier(replication, keys, copies, sweeper, metrics);
     registrar = settings.partitions().contains(0) ? new Registrar(replication, standbyLink) : null;
     nextApplyNanos = scheduler.getNanos();
   }
@@ -114,7 +118,7 @@ public final class Replicator {
         replication.settings.partitions().stream()
             .filter(partition -> isDue || hasErasure(progress.getPartitions(partition)))
             .toList();
-    applier.applyPartitions(duePartitions, () -> copyKeys(isDue));
+    applier.applyPartitions(duePartitions, () -> sweeper.runDueSweeps(() -> copyKeys(isDue)));
   }
 
   private static boolean hasErasure(StandbyProgress.Partition partition) {
@@ -134,10 +138,16 @@ public final class Replicator {
                     if (hasSeeded || hasImported) {
                       runApplyStep();
                     } else {
-                      scheduleAfterPoll(() -> copies.listImports(this::runApplyStep));
+                      idExpirer.checkNextPage(this::scheduleApplyStep);
                     }
                   }));
     }
+  }
+
+  private void scheduleApplyStep(boolean hasBacklog) {
+    replication.scheduler.schedule(
+        hasBacklog ? 0 : replication.settings.getPollIntervalNanos(),
+        () -> copies.listImports(this::runApplyStep));
   }
 
   private void scheduleAfterPoll(Runnable task) {

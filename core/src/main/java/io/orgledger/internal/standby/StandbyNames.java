@@ -12,6 +12,9 @@ public final class StandbyNames {
   /** In a standby: the {@link CopyRequest}s for keys that lack writes before the cut. */
   static final String MISSING_PREFIX = PREFIX + "missing/";
 
+  /** In a standby: the erasures that still need a sweep. */
+  static final String SWEEP_PREFIX = PREFIX + "sweeps/";
+
   private StandbyNames() {}
 
   /**

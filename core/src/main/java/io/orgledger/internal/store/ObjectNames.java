@@ -33,6 +33,7 @@ public final class ObjectNames {
   public static final String DUE_MARKER_PREFIX = "due/";
   public static final String CREATION_MARKER_PREFIX = "created/";
   public static final String SWEEP_MARKER_PREFIX = "sweeps/";
+  public static final String ERASURE_MARKER_PREFIX = "erasures/";
   public static final String CREATION_MARKER_SCAN = "marker-scan";
   public static final String IMPORT_SCAN = "import-scan";
   public static final String INTERVAL_PREFIX = "changes/";
@@ -135,6 +136,11 @@ public final class ObjectNames {
   public static String getAbsentName(String name) {
     return name.substring(0, Math.min(name.length() - 1, name.indexOf('/') + 1 + HASH_DIGITS))
         + ".absent";
+  }
+
+  /** Returns the name of a probe object in the shard of {@code key}. */
+  public static String getRetentionProbeName(String key) {
+    return PROBE_PREFIX + encodeText(key).substring(0, HASH_DIGITS) + "-retention";
   }
 
   public static String getCreationMarkerName(String key) {

@@ -135,7 +135,19 @@ public interface ObjectStore {
   record Listed(List<String> names, @Nullable String continuationToken) implements ListResult {}
 
   /** All of the objects are now absent. */
-  record Deleted() implements DeleteResult {}
+  record Deleted(Retention retention) implements DeleteResult {
+    public Deleted() {
+      this(Retention.NONE);
+    }
+  }
+
+  /** Whether soft delete keeps the bodies of deleted objects. Later constants take precedence. */
+  enum Retention {
+    /** The objects were absent, so only an earlier attempt's response can have shown it. */
+    UNKNOWN,
+    NONE,
+    RETAINED
+  }
 
   /** Why a request failed. */
   enum FailureKind {

@@ -1,5 +1,6 @@
 package io.orgledger.internal.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.ObjectStore.Accepted;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
+import io.orgledger.internal.store.ObjectStore.Deleted;
 import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.FailureKind;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -17,8 +19,10 @@ import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
 import io.orgledger.internal.store.ObjectStore.PutResult;
+import io.orgledger.internal.store.ObjectStore.Retention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -422,6 +426,43 @@ public final class StoreClient {
   /** Deletes objects that nothing waits for. After a permanent error they are left to fsck. */
   public void deleteGarbage(List<String> names) {
     deleteAllUnlessDenied(names, () -> {}, () -> {});
+  }
+
+  /**
+   * Puts and deletes the empty object {@code name} until the responses show whether the bucket
+   * keeps replaced and deleted objects. Reports a description of that problem, or null.
+   */
+  public void probeRetention(String name, Consumer<@Nullable String> callback) {
+    probeRetention(name, /* failureCount= */ 0, callback);
+  }
+
+  private void probeRetention(String name, int failureCount, Consumer<@Nullable String> callback) {
+    BiConsumer<Object, Object> onDeleted =
+        (put, deletion) -> {
+          String problem = StoreHealth.findRetentionProblem(name, put);
+          if (problem != null) {
+            callback.accept(problem);
+          } else if (deletion instanceof Deleted deleted
+              && deleted.retention() != Retention.UNKNOWN) {
+            callback.accept(StoreHealth.findRetentionProblem(name, deleted));
+          } else {
+            retryLater(
+                name,
+                deletion,
+                failureCount,
+                () -> probeRetention(name, failureCount + 1, callback));
+          }
+        };
+    putUnless(
+        () -> false,
+        name,
+        () -> ByteString.EMPTY,
+        PutCondition.NONE,
+        put ->
+            store.delete(
+                List.of(name),
+                bindToLifetime(deletion -> onDeleted.accept(requireNonNull(put), deletion))),
+        null);
   }
 
   private static boolean needsOperator(Object result) {

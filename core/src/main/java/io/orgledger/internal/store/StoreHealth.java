@@ -44,7 +44,9 @@ public final class StoreHealth extends ForwardingObjectStore {
 
   private long lastExpiryNanos;
   private long requestCount;
-  private @Nullable String firstVersionedName;
+
+  /** Describes the first response that has shown a retained copy, and its remedy. */
+  private @Nullable String retentionProblem;
 
   /** What the requests to one shard have shown. */
   public static final class Shard {
@@ -142,11 +144,12 @@ public final class StoreHealth extends ForwardingObjectStore {
   }
 
   /**
-   * Returns whether a put has created an object version. Such a bucket keeps what an erasure
-   * deletes. Only a restart resets this, since no response shows that the versions are gone.
+   * Returns whether a put has created an object version, or a deletion was soft. Such a bucket
+   * keeps what an erasure deletes. Only a restart resets this, since no response shows that the
+   * versions are gone.
    */
   public boolean hasCreatedVersion() {
-    return firstVersionedName != null;
+    return retentionProblem != null;
   }
 
   /**
@@ -195,10 +198,8 @@ public final class StoreHealth extends ForwardingObjectStore {
             sink.accept(problem);
           }
         });
-    if (firstVersionedName != null) {
-      String description =
-          "the put of %s created a version, so erasures stay pending: %s, and restart the replicas"
-              .formatted(firstVersionedName, VERSIONING_REMEDY);
+    if (retentionProblem != null) {
+      String description = retentionProblem + ", and restart the replicas";
       sink.accept(new Problem(Problem.Kind.BUCKET_VERSIONING, null, description));
     }
   }
@@ -239,11 +240,24 @@ public final class StoreHealth extends ForwardingObjectStore {
       if (request.kind() != ObjectKind.PROBE) {
         updateHistory(request, shard, condition, pending.startNanos(), result);
       }
-      if (result instanceof Accepted accepted && accepted.isVersioned() && !hasCreatedVersion()) {
-        firstVersionedName = name;
+      if (retentionProblem == null) {
+        retentionProblem = findRetentionProblem(name, result);
       }
       callback.accept(result);
     };
+  }
+
+  /** Returns null unless the {@code result} of a request for {@code name} shows a retained copy. */
+  static @Nullable String findRetentionProblem(String name, Object result) {
+    if (result instanceof Accepted accepted && accepted.isVersioned()) {
+      return "the put of %s created a version, so erasures stay pending: %s"
+          .formatted(name, VERSIONING_REMEDY);
+    }
+    return result instanceof Deleted deleted && deleted.retention() == Retention.RETAINED
+        ? "the deletion of "
+            + name
+            + " was soft, so erasures stay pending: disable soft delete for blobs, let the soft-deleted blobs expire"
+        : null;
   }
 
   private void updateHistory(

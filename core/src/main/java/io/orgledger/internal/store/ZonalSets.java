@@ -9,6 +9,7 @@ import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -46,18 +47,66 @@ public final class ZonalSets {
         result -> callback.accept(decodeSet(setId, result instanceof Found found ? found : null)));
   }
 
-  /** Stores {@code set} with its endpoints, keeps its declarations, and reports the record. */
+  /**
+   * Reports the record of {@code set}, and first stores it if it is absent. A new record takes over
+   * the declarations of other sets. That is safe only then, while the set has no segment.
+   */
   public static void registerSet(StoreClient store, ZonalSet set, Consumer<ZonalSet> callback) {
+    readSet(
+        store,
+        computeId(set),
+        stored -> {
+          if (stored != null) {
+            callback.accept(stored);
+            return;
+          }
+          store.listAll(
+              ZonalNames.SET_PREFIX,
+              names ->
+                  copyDeclarations(
+                      store,
+                      names.stream()
+                          .flatMapToLong(
+                              name -> ZonalNames.parseId(ZonalNames.SET_PREFIX, name).stream())
+                          .iterator(),
+                      set.toBuilder(),
+                      declared -> updateSet(store, declared, UnaryOperator.identity(), callback)));
+        });
+  }
+
+  private static void copyDeclarations(
+      StoreClient store,
+      PrimitiveIterator.OfLong setIds,
+      ZonalSet.Builder set,
+      Consumer<ZonalSet> callback) {
+    if (!setIds.hasNext()) {
+      callback.accept(set.build());
+      return;
+    }
+    readSet(
+        store,
+        setIds.nextLong(),
+        other -> {
+          for (ZonalBucket.Builder bucket : set.getBucketsBuilderList()) {
+            if (other != null
+                && other.getBucketsList().contains(bucket.clone().setDestroyed(true).build())) {
+              bucket.setDestroyed(true);
+            }
+          }
+          copyDeclarations(store, setIds, set, callback);
+        });
+  }
+
+  /** Records the endpoint of the bucket {@code index} of {@code set}, which must have worked. */
+  public static void replaceEndpoint(
+      StoreClient store, ZonalSet set, int index, Consumer<ZonalSet> callback) {
     updateSet(
         store,
         set,
         stored -> {
-          ZonalSet.Builder merged =
-              stored.toBuilder().clearBuckets().addAllBuckets(set.getBucketsList());
-          for (int index = 0; index < BUCKET_COUNT; index++) {
-            merged.getBucketsBuilder(index).setDestroyed(stored.getBuckets(index).getDestroyed());
-          }
-          return merged.build();
+          ZonalSet.Builder replaced = stored.toBuilder();
+          replaced.getBucketsBuilder(index).setEndpoint(set.getBuckets(index).getEndpoint());
+          return replaced.build();
         },
         callback);
   }

@@ -13,6 +13,7 @@ import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.ZonalNames;
 import io.orgledger.internal.store.ZonalSets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -45,6 +46,9 @@ final class ZonalTier {
 
   /** The reservations that wait for the log's reference to the set. */
   private final List<Runnable> referenceCallbacks = new ArrayList<>();
+
+  /** The buckets whose endpoint is, or has been, in the record. Only those count as usable. */
+  private final BitSet recordedIndexes = new BitSet();
 
   private boolean accessingRecord;
   private boolean hasStream;
@@ -93,6 +97,9 @@ final class ZonalTier {
   private void applyRecord(ZonalSet stored) {
     accessingRecord = false;
     for (int index = 0; index < BUCKET_COUNT; index++) {
+      if (stored.getBuckets(index).getEndpoint().equals(set.getBuckets(index).getEndpoint())) {
+        recordedIndexes.set(index);
+      }
       if (stored.getBuckets(index).getDestroyed()) {
         buckets.get(index).markDeclared(/* mayHaveSegments= */ hasStream);
       }
@@ -106,6 +113,10 @@ final class ZonalTier {
         ZonalSets.describeBucket(set.getBuckets(index)),
         Long.toHexString(logId));
     buckets.get(index).getMarkers().putNextMarker();
+    if (hasStream) {
+      // A bucket that has returned with old data has deleted segments again, also erased ones.
+      buckets.get(index).sweepSlots(() -> {});
+    }
     onDataLoss.run();
   }
 
@@ -115,7 +126,7 @@ final class ZonalTier {
   }
 
   private long countUsableBuckets() {
-    return buckets.stream().filter(ZonalBucketWriter::isUsable).count();
+    return recordedIndexes.stream().filter(index -> buckets.get(index).isUsable()).count();
   }
 
   SegmentSink createSink(long streamNumber) {
@@ -165,9 +176,27 @@ final class ZonalTier {
       }
     }
     renewMarkers(isWriting || tickCount % IDLE_MARKER_TICKS == 0);
+    recordNextEndpoint();
     if (tickCount % RECORD_POLL_TICKS == 0 && !accessingRecord) {
       accessingRecord = true;
       ZonalSets.readSet(store, setId, stored -> applyRecord(stored == null ? set : stored));
+    }
+  }
+
+  /** Other processes use the recorded endpoints, so only one that has a marker replaces them. */
+  private void recordNextEndpoint() {
+    for (int index = 0; index < BUCKET_COUNT && !accessingRecord; index++) {
+      if (!recordedIndexes.get(index) && buckets.get(index).isUsable()) {
+        accessingRecord = true;
+        ZonalSets.replaceEndpoint(
+            store,
+            set,
+            index,
+            stored -> {
+              applyRecord(stored);
+              recordNextEndpoint();
+            });
+      }
     }
   }
 

@@ -718,6 +718,11 @@ final class Takeover {
   }
 
   private void inspectLog(StoredHead stored, boolean wasLive, LogReader.Result result) {
+    if (result instanceof LogReader.Unreadable unreadable && unreadable.isTransient()) {
+      // The return of a zonal bucket, or the log's seal, decides the read (safety rule 31).
+      retryAfterBackoff();
+      return;
+    }
     if (!(result instanceof LogReader.Records records)) {
       failIfRepeated(stored.etag(), ((LogReader.Unreadable) result).reason());
       return;

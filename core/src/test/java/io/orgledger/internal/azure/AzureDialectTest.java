@@ -14,6 +14,7 @@ import io.orgledger.internal.store.ObjectStore.Failed;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.Listed;
 import io.orgledger.internal.store.ObjectStore.PutCondition;
+import io.orgledger.internal.store.ObjectStore.Retention;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,8 +89,10 @@ class AzureDialectTest {
     assertThat(parseBatch(DELETED)).isInstanceOf(Failed.class);
     assertThat(parseBatch(DELETED, "503 Busy\r\nx-ms-error-code: ServerBusy").toString())
         .contains("THROTTLED");
-    assertThat(parseBatch(DELETED, DELETED.replace("true", "false")).toString())
-        .contains("PERMANENT", "soft delete");
+    assertThat(parseBatch(DELETED.replace("true", "false"), DELETED))
+        .isEqualTo(new Deleted(Retention.RETAINED));
+    String notFound = "404 Not Found\r\nx-ms-error-code: BlobNotFound";
+    assertThat(parseBatch(notFound, notFound)).isEqualTo(new Deleted(Retention.UNKNOWN));
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.store.ForwardingObjectStore;
@@ -13,6 +12,7 @@ import io.orgledger.internal.store.ObjectStore.DeleteResult;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +32,6 @@ class SoftDeletionTest {
    * copies.
    */
   @Test
-  @ExpectedFailure(message = "a soft deletion counts as permanent")
   void confirmsNoDeletionOfRetainedBlob() {
     var health = new StoreHealth(new SoftDeletingStore(), scheduler);
     var client = new StoreClient(health, scheduler, () -> true);
@@ -45,6 +44,36 @@ class SoftDeletionTest {
     assertThat(isDeleted[0] && !health.hasCreatedVersion())
         .as("a soft deletion counts as permanent")
         .isFalse();
+  }
+
+  @Test
+  void repeatsProbeWhoseDeletionHasNoResponse() {
+    var store =
+        new ForwardingObjectStore(new SoftDeletingStore()) {
+          private int attemptCount;
+
+          @Override
+          public void put(
+              String name, ByteString body, PutCondition condition, Consumer<PutResult> callback) {
+            softDeletedNames.remove(name);
+            super.put(name, body, condition, callback);
+          }
+
+          @Override
+          public void delete(List<String> names, Consumer<DeleteResult> callback) {
+            // The network duplicates the first deletion, and delivers the second response.
+            if (++attemptCount == 1) {
+              super.delete(names, lostResult -> {});
+            }
+            super.delete(names, callback);
+          }
+        };
+    List<String> problems = new ArrayList<>();
+
+    new StoreClient(store, scheduler, () -> true).probeRetention("probes/a", problems::add);
+    scheduler.runFor(Duration.ofMinutes(2));
+
+    assertThat(problems).singleElement().asString().contains("disable soft delete");
   }
 
   /** Answers as Azure does: only the first deletion of a blob shows that it is retained. */

@@ -10,7 +10,6 @@ import io.orgledger.api.Outbox;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Request;
@@ -50,7 +49,6 @@ class ParkedDeliveryScenarioTest {
           });
 
   @Test
-  @ExpectedFailure(message = DELIVERED_IDS)
   void deliversEntryAfterRetry() {
     scenario.cluster.setOtherApplication(
         Application.newBuilder()

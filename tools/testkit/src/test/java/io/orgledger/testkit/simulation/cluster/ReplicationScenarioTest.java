@@ -5,7 +5,6 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.head.EndedRound;
@@ -247,7 +246,6 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "files of the standby after the last sweep")
   void sweepsFileThatDuplicatedPutStoresInStandby() {
     startReplicator();
     scenario.saveWrites(holder, 1);

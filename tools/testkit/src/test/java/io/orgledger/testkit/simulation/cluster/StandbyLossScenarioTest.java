@@ -64,7 +64,6 @@ class StandbyLossScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = PENDING_ERASURE)
   void completesErasureOrRefusesStandbyThatIsCreatedAgain() {
     scenario.startReplicator(Duration.ofSeconds(2)).process().crash();
     List<String> failures = new ArrayList<>();

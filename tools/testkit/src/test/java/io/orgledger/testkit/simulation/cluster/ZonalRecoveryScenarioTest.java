@@ -3,7 +3,6 @@ package io.orgledger.testkit.simulation.cluster;
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.ZonalBucket;
 import io.orgledger.internal.proto.ZonalSet;
 import io.orgledger.internal.store.StoreClient;
@@ -31,7 +30,6 @@ class ZonalRecoveryScenarioTest {
   private final SimulatedWorld world = scenario.world;
 
   @Test
-  @ExpectedFailure(message = PENDING_ERASURE)
   void completesErasureInNewSetWithBucketThatIsDeclaredDestroyed() {
     SimulatedReplica first = startReplica("a", SimulatedZones.FIRST_SET);
     writeFor(first, Duration.ofSeconds(5));
@@ -49,7 +47,6 @@ class ZonalRecoveryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = RECORDED_ENDPOINTS)
   void keepsRecordedEndpointsIfReplicaCannotReachItsOwn() {
     ZonalSet correctSet = createSet("https://correct.test");
     writeFor(startReplica("a", correctSet), Duration.ofSeconds(2));

@@ -340,6 +340,23 @@ class ZonalScenarioTest {
   }
 
   @Test
+  void reportsNoCorruptionWhileTakeoverCannotReadBuckets() {
+    startAttachedGroup();
+    scenario.saveWrites(holder, 1);
+    disconnectBucket(first);
+    disconnectBucket(second);
+    holder.getProcess().crash();
+    writer.getProcess().crash();
+
+    Call write = cluster.submitWrite(successor, scenario.createWrite(KEY), Duration.ofSeconds(90));
+    world.runFor(Duration.ofSeconds(60));
+    assertThat(write.isDone()).as("the write has a response").isFalse();
+    buckets.forEach(SimulatedStore::heal);
+
+    assertThat(scenario.waitForResponse(write)).matches(Call::isAcknowledged);
+  }
+
+  @Test
   void failsStoreReadThatCannotDecideSingleCopy() {
     startAttachedGroup();
     dropSegments(third);
