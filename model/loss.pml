@@ -5,14 +5,14 @@
  * out the successor's lease, and accepts the loss of the batches after that root. The successor then seals the log, with all
  * batches or, if that root is still current, with those of the root. The holder may stop at any step.
  *
- * Properties: the archive has no dropped write, no receiver lacks the receipt of a pending message, some log keeps
- * the custody of the key, and a successor that lacks writes numbers under a later epoch.
+ * Properties: the archive has no dropped write, no receiver lacks the receipt of a pending message or the effect of a
+ * completed one, some log keeps the custody of the key, and a successor that lacks writes numbers under a later epoch.
  * Each MUTANT_* macro removes one rule, and must fail.
  */
 #define MAX_BATCH 3
 #define MAX_SEQUENCE 3
 
-byte saved_batch, root_batch, archived_batch, dropped_receipt_batch, root_sequence = 1, accepted_sequence;
+byte saved_batch, root_batch, archived_batch, dropped_receipt_batch, answered_batch, root_sequence = 1, accepted_sequence;
 byte epoch, successor_epoch, holder_epoch;
 bool has_lease = true, is_sealed, has_old_custody = true;
 
@@ -34,6 +34,12 @@ bool has_lease = true, is_sealed, has_old_custody = true;
 #define COMPLETED_BATCH root_batch
 #endif
 
+#ifdef MUTANT_RECEIPT_BEFORE_ROOT
+#define ANSWERED_BATCH saved_batch
+#else
+#define ANSWERED_BATCH root_batch
+#endif
+
 active proctype holder() {
   do
   :: atomic { !is_sealed && saved_batch < MAX_BATCH -> saved_batch++ }
@@ -45,6 +51,8 @@ active proctype holder() {
   :: atomic { !is_sealed -> archived_batch = ARCHIVABLE_BATCH }
   /* An attempt makes its receiver drop the receipts of the messages that these batches complete. */
   :: atomic { dropped_receipt_batch = COMPLETED_BATCH }
+  /* A receipt makes its sender complete the message that these batches have applied. */
+  :: atomic { answered_batch = ANSWERED_BATCH }
   :: atomic { ACKNOWLEDGED_BATCH > 0 -> has_old_custody = false }
   od
 }
@@ -73,6 +81,7 @@ active proctype successor() {
   od;
   assert(archived_batch <= kept_batch);
   assert(dropped_receipt_batch <= kept_batch);
+  assert(answered_batch <= kept_batch);
   assert(has_old_custody || kept_batch > 0);
 #ifndef MUTANT_NUMBER_WITHOUT_LEASE
   if

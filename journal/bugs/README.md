@@ -22,7 +22,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Limits that have no fix](open/limits-without-a-fix.md)
 - [One organization's unanswered webhooks delayed all others](open/one-key-takes-all-delivery-slots.md)
 - [The soak has little margin to its latency bound](open/soak-exceeds-latency-bound.md)
-- [A promotion without the primary misses an old detachment and a deleted due marker (open)](open/promotion-without-evidence.md)
+- [What a promotion without the primary cannot know (open)](open/promotion-without-evidence.md)
 - [A root that nobody can put blocks its keys (open)](open/root-that-nobody-can-put.md)
 - [Replicas with no better peer in reach stay ready (open)](open/shared-faults-stay-ready.md)
 - [Shared timeouts make replicas of a large fleet withdraw (open)](open/shared-timeouts-withdraw-replicas.md)
@@ -40,6 +40,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A replica that was paused during an accepted zonal loss repeated invoice numbers](fixed/commit/paused-replica-misses-loss-epoch.md)
 - [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
 - [After an accepted zonal loss, a credited transfer stayed pending](fixed/commit/accepted-loss-leaves-transfer-pending.md)
+- [An accepted zonal loss dropped the credit of a completed transfer](fixed/commit/accepted-loss-drops-credit.md)
+- [After an accepted zonal loss, a complete erasure stayed in the feed and the standby](fixed/commit/accepted-loss-drops-erasure-record.md)
 - [A wrong endpoint, or a new set, replaced what the zonal record knew](fixed/commit/zonal-record-is-overwritten.md)
 - [A zonal bucket that returned with old data kept erased content](fixed/commit/restored-zonal-bucket-keeps-erased-content.md)
 - [The feed returned erased content](fixed/commit/feed-returns-erased-content.md)
@@ -290,6 +292,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [One saved write before a restore made it repeat invoice numbers](fixed/operations/write-before-restore-repeats-numbers.md)
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
 - [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
+- [A promotion without the primary lost an import from before its cut](fixed/operations/lossy-promotion-loses-import.md)
+- [A backlog of records starved a standby's first copy](fixed/operations/backlog-starves-first-copy.md)
 - [A standby that was created again blocked webhooks and erasures](fixed/operations/recreated-standby-blocks-primary.md)
 - [No retry sent a webhook that a lossy promotion had parked](fixed/operations/parked-webhook-cannot-be-retried.md)
 - [A standby kept duplicated puts of erased content, and expired ids](fixed/operations/standby-has-no-sweeps.md)

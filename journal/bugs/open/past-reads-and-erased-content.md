@@ -15,4 +15,3 @@ Their developers, models, noticed these.
 | Symptom | Cause | Test |
 | --- | --- | --- |
 | A condition on a lost version matches another value | Versions repeat after a loss | `RestoredRequestTest`, for the restore of an export |
-| An accepted zonal loss drops the credit of a transfer | A receipt does not wait for a root | `ZonalTransferLossScenarioTest`. The store audit allows no dropped write, so it checks only that the transfer completes while no root has the credit |

@@ -28,7 +28,7 @@ Three kinds of identifier do not derive from the epoch:
 | Which writes may be dropped? | Those after the named roots of stopped logs | Those of all attached logs. My first version did that: a running log could then number an invoice in the new epoch and lose it, and healthy fleets got a gap |
 
 A checkpoint or a successor's head can still have a write whose change record the seal drops. The ledger then keeps a write of those last 2 s that the feed lacks, and a read of it gets 410.
-A transfer of those 2 s can also lose its credit. To prevent either, every checkpoint, handoff or receipt would wait for a root.
+To prevent that, every checkpoint and handoff would wait for a root. Those of [an erasure](../../bugs/fixed/commit/accepted-loss-drops-erasure-record.md) do, and so does [a receipt](../../bugs/fixed/commit/accepted-loss-drops-credit.md).
 The attempt of a message does wait, since [a lost completion blocked later transfers](../../bugs/fixed/commit/accepted-loss-blocks-transfers.md).
 
 ## Cost

@@ -8,7 +8,7 @@ A replica with zonal buckets now trusts the epoch for 20 s from the start of the
 An epoch in the sealed root was rejected without a build, since a second handoff would miss it.
 
 Cost: the command takes 10 s longer. A replica with zonal buckets that cannot read `cluster` for 20 s, also because it is damaged, refuses invoices, transfers, job edits and writes of entries until it can.
-The lease assumes a monotonic clock that runs during the pause, which that of a suspended machine does not. A replica without zonal flags has no lease, so that other clusters keep their availability.
+The lease assumes a monotonic clock that runs during the pause, which that of a suspended machine does not. At first a replica without zonal flags had no lease, although it can take over the same keys. A replica with the flags now sets `has_zonal_buckets` in `cluster`, which gives every replica the lease, and other clusters keep their availability. That misses a replica whose last read precedes the first such start.
 
 In the case of the tester, the delayed read never completes, so invoices get 503 until the delay is removed, and then skip their range.
 

@@ -6,6 +6,6 @@ Found by an independent tester, a model, on real processes.
 
 **Cause.** A replicator puts the marker only when a key gets its first timer, and the promotion read only heads and pages.
 
-**Fix.** The check of the standby's keys puts the marker of each key that has a timer, which costs one put for each. `--primary-lost` does not run that check, which is a known issue.
+**Fix.** The check of the standby's keys puts the marker of each key that has a timer, which costs one put for each. `--primary-lost` does not run that check, which would lengthen the outage. It clears `imports_marked` instead, so one replica reads every key in the background, as after an upgrade, and takes over those with timers.
 
-**Test.** `VerifiedPromotionScenarioTest.restoresDueMarkerThatIsDeletedInStandby`
+**Test.** `VerifiedPromotionScenarioTest.restoresDueMarkerThatIsDeletedInStandby`, `StandbyCommandsTest.schedulesTheJobOfADeletedDueMarkerWithALostPrimary`

@@ -6,6 +6,7 @@ import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.backup.Totals.Count;
+import io.orgledger.internal.bucket.StandbyImportWait;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.direct.RestoreSource;
 import java.io.IOException;
@@ -77,9 +78,18 @@ public final class Importer {
               + " a damaged or incomplete export, so nothing was imported;"
               + " --allow-incomplete imports its intact organizations");
     }
+    Totals totals;
     try (StoreWriter writer = openWriter(files, location)) {
-      return importOrgs(files, writer, /* dryRun= */ false);
+      totals = importOrgs(files, writer, /* dryRun= */ false);
     }
+    for (String standby :
+        StandbyImportWait.waitForCopies(location, StandbyImportWait.STALL_TIMEOUT)) {
+      listener.onProblem(
+          "warning: the standby "
+              + standby
+              + " is not advancing, and has not copied the imported organizations");
+    }
+    return totals;
   }
 
   private StoreWriter openWriter(List<ImportFile> files, StoreLocation location) {

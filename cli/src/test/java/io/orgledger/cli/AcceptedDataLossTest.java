@@ -116,6 +116,36 @@ class AcceptedDataLossTest {
     }
   }
 
+  @Test
+  void refusesNumberAtReplicaWithoutZonalBucketsThatCannotReadCluster() throws Exception {
+    load.shutdownNow();
+    replica.close();
+    replica =
+        Replica.newBuilder()
+            .setStore(deployment.getLocation())
+            .addCommand(ADD)
+            .addCommand(CHECK_LOSS)
+            .build();
+    replica.start();
+    assertThat(checkLoss()).isZero();
+
+    deployment
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.of(FaultRule.Action.ERROR)
+                .withMethod(RequestType.GET)
+                .withNamePattern("cluster$"));
+
+    waitUntil(
+        () ->
+            replica
+                .submit("acme", RequestId.random(), CHECK_LOSS, 0L)
+                .join()
+                .errorMessage()
+                .contains("has not read the object 'cluster'"));
+  }
+
   /** Declares a second bucket. The log seems stopped at first, and then commits roots again. */
   private void declareDuringStall(ZonalAdministration administration, FaultRule... lastingFaults)
       throws Exception {

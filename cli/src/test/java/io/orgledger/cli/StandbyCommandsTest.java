@@ -2,6 +2,7 @@ package io.orgledger.cli;
 
 import static io.orgledger.cli.TestDeployment.expectJson;
 import static io.orgledger.cli.TestDeployment.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import io.orgledger.api.OwnershipListener;
 import io.orgledger.api.Replica;
 import io.orgledger.emulator.admin.FaultRule;
 import io.orgledger.emulator.admin.RequestType;
+import io.orgledger.harness.ZstdFrames;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.bucket.StandbyReplication;
@@ -109,10 +111,10 @@ class StandbyCommandsTest {
     assertThatThrownBy(standby::startReplica).hasMessageContaining("run 'orgledger promote' first");
     standby.stopReplica();
     expectJson(0, primary.importText("{'org':'imported','meters':{'m':{'total':'7'}}}"));
-    waitUntil(() -> standby.runCommand("get", "--entries", "erased").out().contains("secret"));
+    waitUntil(() -> hasContent(standby, "secret"));
     primary.sendRequest("DELETE", "/v1/orgs/erased", "");
     waitUntil(() -> isErased(primary));
-    assertThat(standby.runCommand("get", "--entries", "erased").out()).doesNotContain("secret");
+    assertThat(hasContent(standby, "secret")).isFalse();
     assertThat(primary.getMetric("standby_lag_millis")).isPositive();
     assertThat(createInvoice(primary, "january")).isEqualTo(1);
     primary.postEvent("acme", "last", 2, timestamp);
@@ -348,6 +350,35 @@ class StandbyCommandsTest {
     assertThat(standby.runCommand("export", "--independent-keys", file + "2").exitCode()).isZero();
   }
 
+  @Test
+  void endsAnImportOnlyOnceTheStandbyHasItsCopy() throws Exception {
+    seedStandby();
+    try (StandbyReplication unused = startReplication()) {
+      expectJson(0, primary.importText("{'org':'imported','meters':{'m':{'total':'7'}}}"));
+
+      assertThat(GoldenFleet.readBucket(standby.getLocation()).keySet())
+          .anyMatch(name -> name.endsWith(ObjectNames.getHeadName("imported")));
+    }
+  }
+
+  @Test
+  void schedulesTheJobOfADeletedDueMarkerWithALostPrimary() throws Exception {
+    primary.startReplica(provider);
+    primary.sendRequest(
+        "PUT",
+        "/v1/orgs/idle/jobs/j",
+        "{'cron':'0 0 1 1 *','action':{'type':'event','meter':'m','quantity':5}}");
+    try (StandbyReplication replication = startReplication()) {
+      waitUntil(() -> Progress.isSeeded(replication.readStatus().join().progress()));
+    }
+    deleteStandbyObject(ObjectNames.getDueMarkerName("idle"));
+
+    expectJson(0, standby.runCommand("promote", "--json", "--primary-lost"));
+    standby.startReplica(provider);
+
+    waitUntil(() -> standby.getMetric("keys_with_timers") > 0);
+  }
+
   private void seedStandby() throws Exception {
     expectJson(0, primary.importText("{'org':'acme'}"));
     try (StandbyReplication replication = startReplication()) {
@@ -356,11 +387,15 @@ class StandbyCommandsTest {
   }
 
   private void deleteStandbyCluster() {
+    deleteStandbyObject(ObjectNames.CLUSTER);
+  }
+
+  private void deleteStandbyObject(String name) {
     try (var loop = new EventLoop(error -> {})) {
       var result = new CompletableFuture<ObjectStore.DeleteResult>();
       Bucket.openReadOnly(loop, standby.getLocation(), new Metrics())
           .getStore()
-          .delete(List.of(ObjectNames.CLUSTER), result::complete);
+          .delete(List.of(name), result::complete);
       result.join();
     }
   }
@@ -411,6 +446,12 @@ class StandbyCommandsTest {
         primary.getLocation(),
         standby.getLocation(),
         ReplicationSettings.ofShare(1, 1, Duration.ofHours(1).toNanos(), 256 << 20));
+  }
+
+  private static boolean hasContent(TestDeployment deployment, String text) {
+    return GoldenFleet.readBucket(deployment.getLocation()).values().stream()
+        .map(body -> new String(ZstdFrames.expandFrames(body.toByteArray()), ISO_8859_1))
+        .anyMatch(body -> body.contains(text));
   }
 
   private static boolean isErased(TestDeployment deployment) throws Exception {

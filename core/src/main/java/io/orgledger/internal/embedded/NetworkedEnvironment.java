@@ -125,6 +125,9 @@ public final class NetworkedEnvironment implements Environment {
     var promotions = new PromotionWatch(loop, location, bucket);
     promotions.checkStandbys();
     ApplicationCheck.registerCommands(bucket, application, missingCommandsAllowed);
+    if (!location.getZonalBuckets().isEmpty()) {
+      bucket.updateRecord(record -> record.setHasZonalBuckets(true));
+    }
     LOG.info("opened cluster {} in {}", bucket.getClusterId(), location);
     PeerKeys peerKeys = PeerKeys.publish(loop, bucket.getStore(), bucket.getRecord(), retryTimeout);
     TcpNetwork network = TcpNetwork.bind(loop, listenAddress, peerKeys, tls, metrics, memory);
@@ -138,7 +141,7 @@ public final class NetworkedEnvironment implements Environment {
         bucket.getClusterId(),
         promotions.startPolling(peerKeys::getClusterRecord),
         () ->
-            location.getZonalBuckets().isEmpty()
+            !peerKeys.getClusterRecord().getHasZonalBuckets()
                 || peerKeys.getClusterRecordAgeNanos() < LossEpoch.LEASE_NANOS,
         bucket.getRecord().getImportsMarked(),
         network,

@@ -17,9 +17,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every key of a cluster that an earlier release created, once, to find the imported keys
- * that lack a marker, or need a holder for an erasure. One replica runs it. {@link
- * ObjectNames#IMPORT_SCAN} has its cursor, and is empty at the end.
+ * Reads every key of a cluster that an earlier release created, or that was promoted without its
+ * primary, once, to find the imported keys that lack a marker, or need a holder for an erasure. One
+ * replica runs it. {@link ObjectNames#IMPORT_SCAN} has its cursor, and is empty at the end.
  */
 record UnmarkedImportScan(ImportMarkers markers) {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);

@@ -7,7 +7,7 @@ import io.orgledger.internal.page.Direction;
 
 /** Whether a key has scheduled work, and how its holder accounts for it. */
 public enum ScheduleStatus {
-  /** The key has no entry, so an import may still create it. */
+  /** The key has no entry and no erasure, so an import may still create it. */
   EMPTY,
   IDLE,
   SCHEDULED,
@@ -42,6 +42,9 @@ public enum ScheduleStatus {
     if (dueMillis != 0) {
       return SCHEDULED;
     }
-    return view.overlay.scan("", null, Direction.ASCENDING, 1).isEmpty() ? EMPTY : IDLE;
+    return view.overlay.scan("", null, Direction.ASCENDING, 1).isEmpty()
+            && view.findErasure() == null
+        ? EMPTY
+        : IDLE;
   }
 }

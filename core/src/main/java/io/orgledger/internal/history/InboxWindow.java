@@ -5,6 +5,7 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.StandbyProgress;
+import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,11 +62,33 @@ public final class InboxWindow {
         Runnable onIntact,
         Consumer<CopyFailure> onFailure) {
       ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
+      if (progress.getInboxEndTime() == 0
+          && progress.getAppliedTime() < progress.getShippedTime()) {
+        // Release 0.3.0 does not store that time, so only the files show the manifest's version.
+        inboxStore.listAll(
+            HistoryNames.getPartitionPrefix(partition),
+            names -> checkManifests(task, partition, progress, names, onIntact));
+      } else {
+        checkManifests(task, partition, progress, List.of(), onIntact);
+      }
+    }
+
+    private void checkManifests(
+        ArchiveTask task,
+        int partition,
+        StandbyProgress.Partition progress,
+        List<String> inboxNames,
+        Runnable onIntact) {
       StoredManifest absent = StoredManifest.ofAbsent(partition);
       absent.reload(
           task.createSourceTask(inboxStore),
           inbox -> {
             inbox.checkEndTime(INBOX_DESCRIPTION, progress.getInboxEndTime());
+            String rollback = inbox.findRollback(inboxNames);
+            if (rollback != null) {
+              throw new CorruptObjectException(
+                  HistoryNames.getManifestName(partition) + " of " + INBOX_DESCRIPTION, rollback);
+            }
             absent.reload(
                 task,
                 archive -> {

@@ -416,7 +416,11 @@ final class Checkpointer {
 
   private void saveCheckpoint(HeldKey held, Checkpoint checkpoint, boolean hasPages) {
     long version = checkpoint.snapshot().getBuffer().getLastVersion();
-    Runnable put = () -> writeHead(held, checkpoint, version, hasPages);
+    Runnable write = () -> writeHead(held, checkpoint, version, hasPages);
+    Runnable put =
+        held.getListing().hasZonalErasure()
+            ? () -> log.runAfterRegionalSave(/* maxDelayNanos= */ 0, write)
+            : write;
     // The head's change records are in no log before the acquire (safety rule 49).
     held.getListing().runAfterAcquire(() -> held.getListing().runAfterSave(version, put));
   }

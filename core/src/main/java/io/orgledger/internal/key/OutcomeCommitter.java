@@ -26,8 +26,14 @@ final class OutcomeCommitter {
   /** An idle key's older jobs depend on its entry in the due index (safety rule 64). */
   private static final long INDEX_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Bounds the rate of the roots that the attempts of messages cause on a zonal stream. */
+  /**
+   * Bounds the rate of the roots that the attempts and receipts of messages cause on a zonal
+   * stream.
+   */
   private static final long ATTEMPT_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Decides a message at its receiver, and returns the receipt. */
+  private static final String RECEIVE_COMMAND = "orgledger.message.receive";
 
   private final Scheduler scheduler;
   private final LogWriter log;
@@ -68,9 +74,14 @@ final class OutcomeCommitter {
             afterSave.run();
           }
         };
-    Runnable answer =
+    Runnable markedAnswer =
         erasureMarkers.delayAnswer(
             held, held.isAwaitingMarker() ? () -> held.runAfterMarker(sendAnswer) : sendAnswer);
+    // The sender of a message completes it for good with any receipt, also a duplicate's (rule 64).
+    Runnable answer =
+        call != null && call.request.getOperation().equals(RECEIVE_COMMAND)
+            ? () -> log.runAfterRegionalSave(ATTEMPT_ROOT_DELAY_NANOS, markedAnswer)
+            : markedAnswer;
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
       call.markPossiblyApplied();
     }

@@ -37,6 +37,7 @@ final class RoundReserver {
     if (state == null
         || !held.allowsEvent(Event.START_CHECKPOINT)
         || !held.getHead().allowsReservation()
+        || listing.hasZonalErasure()
         || state.getBufferBytes() > maxBufferBytes) {
       return;
     }

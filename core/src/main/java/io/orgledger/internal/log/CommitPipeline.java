@@ -216,6 +216,11 @@ final class CommitPipeline {
     }
   }
 
+  /** Unlike {@link #isOnZonalStream}, also true before the log sends to that stream. */
+  boolean isStreamZonal() {
+    return stream.isZonal();
+  }
+
   boolean isOnZonalStream() {
     return isStreaming() && stream.isZonal();
   }

@@ -64,6 +64,9 @@ public final class LogKeyEntry implements LoggedRound {
   private @Nullable Runnable onReleased;
   private boolean allowsEarlyEnd;
 
+  /** The erasures that a zonal stream may save, and whose change records no root has yet. */
+  int zonalErasureCount;
+
   /** Whether the next commit has this key in its list. */
   boolean dirty;
 
@@ -180,6 +183,19 @@ public final class LogKeyEntry implements LoggedRound {
   /** Returns whether the round accepts requests: until a batch has its release, or an early end. */
   public boolean isServing() {
     return listing == Listing.LISTING_ACQUIRED;
+  }
+
+  /**
+   * Returns whether the key has an erasure that no head may have yet, so neither a successor's: an
+   * accepted loss could drop the change record, which alone makes the archive and the standbys
+   * erase (safety rule 64).
+   */
+  public boolean hasZonalErasure() {
+    return zonalErasureCount > 0;
+  }
+
+  boolean isReleaseRequested() {
+    return onReleased != null;
   }
 
   public boolean isAcquireSaved() {
@@ -452,7 +468,7 @@ public final class LogKeyEntry implements LoggedRound {
    * key serves for as long as possible.
    */
   boolean writeRootRecord(int maxRecordBytes, WireBuffer recordCache, WireBuffer output) {
-    if (onReleased != null && listing == Listing.LISTING_ACQUIRED) {
+    if (onReleased != null && listing == Listing.LISTING_ACQUIRED && !hasZonalErasure()) {
       listing = Listing.LISTING_RELEASED;
     }
     int reusedLength = isServing() && cachedRecordVersion == getVersion() ? cachedRecordLength : 0;
@@ -551,7 +567,8 @@ public final class LogKeyEntry implements LoggedRound {
   private void runReleaseCallbackIfEnded() {
     Runnable released = onReleased;
     if (released != null
-        && (isReleaseSaved() || (allowsEarlyEnd && isAcquireSaved() && isSaved()))) {
+        && (isReleaseSaved()
+            || (allowsEarlyEnd && isAcquireSaved() && isSaved() && !hasZonalErasure()))) {
       listing = Listing.LISTING_RELEASED;
       onReleased = null;
       released.run();

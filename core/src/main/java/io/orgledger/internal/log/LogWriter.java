@@ -184,8 +184,26 @@ public final class LogWriter {
     if (!key.isServing()) {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
-    pipeline.appendWrite(
-        key, changes.appendWrite(key, requireNonNull(key.getState()), onSaved, onLoggable));
+    KeyState state = requireNonNull(key.getState());
+    boolean isZonalErasure =
+        state.getErasure().getVersion() == state.getVersion() && pipeline.isStreamZonal();
+    Runnable next = isZonalErasure ? addZonalErasure(key, onSaved) : onSaved;
+    pipeline.appendWrite(key, changes.appendWrite(key, state, next, onLoggable));
+  }
+
+  /** Returns the task that must run in place of {@code onSaved}. */
+  private Runnable addZonalErasure(LogKeyEntry key, Runnable onSaved) {
+    key.zonalErasureCount++;
+    Runnable onRootSaved =
+        () -> {
+          if (--key.zonalErasureCount == 0 && key.isReleaseRequested()) {
+            pipeline.markDirty(key);
+          }
+        };
+    return () -> {
+      runAfterRegionalSave(/* maxDelayNanos= */ 0, onRootSaved);
+      onSaved.run();
+    };
   }
 
   /** Returns the times of the batch that was saved last, or whose callbacks are running. */

@@ -312,6 +312,10 @@ public final class Promotion {
         .setPromotionMillis(nowMillis)
         .setCutTime(Progress.getCutTime(progress))
         .setIsLossy(isLossy);
+    if (!Progress.isLossless(progress) || progress.getMayLackImports()) {
+      // No pass over the heads has restored deleted due markers, so the replicas run one.
+      next.clearImportsMarked();
+    }
     LossEpoch.endSharedHistory(next, Progress.getCutTime(progress));
     if (isLossy) {
       LossEpoch.raiseEpoch(

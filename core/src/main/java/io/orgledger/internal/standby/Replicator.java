@@ -118,27 +118,38 @@ public final class Replicator {
         replication.settings.partitions().stream()
             .filter(partition -> isDue || hasErasure(progress.getPartitions(partition)))
             .toList();
-    applier.applyPartitions(duePartitions, () -> sweeper.runDueSweeps(() -> copyKeys(isDue)));
+    applier.applyPartitions(
+        duePartitions,
+        () ->
+            sweeper.runDueSweeps(
+                () -> {
+                  // A backlog of records lengthens each step, so the copies get as much time as it
+                  // took.
+                  long endNanos = replication.scheduler.getNanos();
+                  copyKeys(isDue, endNanos + (endNanos - nowNanos));
+                }));
   }
 
   private static boolean hasErasure(StandbyProgress.Partition partition) {
     return partition.getErasedTime() < partition.getShippedTime();
   }
 
-  private void copyKeys(boolean retriesMissingKeys) {
+  private void copyKeys(boolean retriesMissingKeys, long deadlineNanos) {
     if (!Progress.hasReached(replication.getProgress(), StandbyProgress.Phase.PHASE_FOLLOWING)) {
       scheduleAfterPoll(this::runApplyStep);
     } else if (retriesMissingKeys) {
-      copies.copyMissingKeys(() -> copyKeys(/* retriesMissingKeys= */ false));
+      copies.copyMissingKeys(() -> copyKeys(/* retriesMissingKeys= */ false, deadlineNanos));
     } else {
       copies.seedNextPage(
           hasSeeded ->
               copies.copyNextImports(
                   hasImported -> {
-                    if (hasSeeded || hasImported) {
-                      runApplyStep();
-                    } else {
+                    if (!hasSeeded && !hasImported) {
                       idExpirer.checkNextPage(this::scheduleApplyStep);
+                    } else if (replication.scheduler.getNanos() - deadlineNanos < 0) {
+                      copyKeys(/* retriesMissingKeys= */ false, deadlineNanos);
+                    } else {
+                      runApplyStep();
                     }
                   }));
     }

@@ -14,8 +14,9 @@ import java.util.TreeMap;
  */
 public final class LossEpoch {
   /**
-   * For how long after the start of its read a replica with zonal buckets trusts the epoch. Only an
-   * accepted zonal loss raises it under running replicas, and drops nothing within this time.
+   * For how long after the start of its read a replica of a cluster with zonal buckets trusts the
+   * epoch. Only an accepted zonal loss raises it under running replicas, and drops nothing within
+   * this time.
    */
   public static final long LEASE_NANOS = SECONDS.toNanos(20);
 

@@ -119,6 +119,12 @@ public final class ErasureCheck implements SimulatedStore.Observer {
 
   private void checkHead(Head head) {
     String key = head.getKey();
+    long startedVersion = head.getSnapshot().getBuffer().getErasure().getVersion();
+    check(
+        !audit.isOnlyZonal(key, startedVersion),
+        "rule 64: key=%s: a head has the erasure at version %d, but only zonal buckets have its record",
+        key,
+        startedVersion);
     long version = head.getSnapshot().getCompletedErasure().getVersion();
     long previousVersion = completedVersions.getOrDefault(key, 0L);
     check(

@@ -41,7 +41,6 @@ class StandbyLossScenarioTest {
   private final SimulatedWorld world = scenario.world;
 
   @Test
-  @ExpectedFailure(message = PROMOTION_FAILURES)
   void refusesDeletedInboxManifestOfStandbyOfRelease030() throws CorruptObjectException {
     SimulatedProcess replicator =
         scenario.startReplicator(/* applyInterval= */ Duration.ofHours(1)).process();
@@ -53,6 +52,24 @@ class StandbyLossScenarioTest {
     String manifestName =
         StandbyNames.PREFIX + HistoryNames.getManifestName(HistoryNames.getPartition(KEY));
     assertThat(scenario.standby.getObjects().remove(manifestName)).isNotNull();
+
+    StandbyScenario.Attempt attempt =
+        scenario.startPromotion(/* hasPrimary= */ false, PromotionLosses.NONE);
+    world.waitUntil(
+        () -> !attempt.reports().isEmpty() || !attempt.failures().isEmpty(),
+        StandbyScenario.TIMEOUT);
+
+    assertThat(attempt.failures()).as(PROMOTION_FAILURES).isNotEmpty();
+  }
+
+  /** Release 0.3.0 detaches a standby by removing its registration, and marks nothing in it. */
+  @Test
+  @ExpectedFailure(message = PROMOTION_FAILURES)
+  void refusesStandbyThatRelease030HasDetached() {
+    scenario.startReplicator(Duration.ofSeconds(2)).process().crash();
+    world.runFor(Duration.ofSeconds(1));
+    ClusterRecord detached = scenario.getPrimaryRecord().toBuilder().clearStandbys().build();
+    scenario.replacePrimaryObject(ObjectNames.CLUSTER, FeatureLevelStore.encodeRecord(detached));
 
     StandbyScenario.Attempt attempt =
         scenario.startPromotion(/* hasPrimary= */ false, PromotionLosses.NONE);

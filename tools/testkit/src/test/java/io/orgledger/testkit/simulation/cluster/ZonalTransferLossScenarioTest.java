@@ -13,12 +13,19 @@ import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.stream.StreamSettings;
 import io.orgledger.testkit.simulation.SimulatedWorld;
 import io.orgledger.testkit.simulation.SimulatedZones;
+import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An accepted loss drops the writes that only zonal buckets have, so no other log may depend on
@@ -91,7 +98,6 @@ class ZonalTransferLossScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "would drop the credit of a completed transfer")
   void completesTransferOnlyOnceRootHasCredit() {
     saveWrite(receiverHolder, RECEIVER, TRANSFER_BACK, 5);
     writeUntil(senderHolder, () -> isCompleted);
@@ -99,6 +105,61 @@ class ZonalTransferLossScenarioTest {
     assertThat(scenario.audit.isOnlyZonal(SENDER, scenario.audit.getSavedVersion(SENDER)))
         .as("an accepted loss would drop the credit of a completed transfer")
         .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(message = "heads with a write whose change record an accepted loss would drop")
+  void putsNoHeadBeforeRootHasItsChangeRecords() {
+    List<String> headNames = new ArrayList<>();
+    scenario.store.addObserver(
+        (request, previous, current) -> {
+          if (request.name().equals(ObjectNames.getHeadName(Scenario.KEY))
+              && scenario.audit.isOnlyZonal(
+                  Scenario.KEY, scenario.getHead().getSnapshot().getBuffer().getLastVersion())) {
+            headNames.add(request.name());
+          }
+        });
+    scenario.saveWrites(senderHolder, 1);
+
+    senderHolder.drain(TIMEOUT);
+    writeUntilHandoff();
+
+    assertThat(headNames)
+        .as("heads with a write whose change record an accepted loss would drop")
+        .isEmpty();
+  }
+
+  private void writeUntilHandoff() {
+    writeUntil(
+        receiverHolder,
+        () ->
+            scenario.getHead().getLogId() == receiverHolder.getLogId()
+                && !senderHolder.getProcess().isAlive());
+  }
+
+  /** The erasure check reads each head. Slow roots let its put overtake the erasure's root. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void putsNoHeadWithErasureBeforeRootHasIt(boolean drainsHolder) {
+    String rootName = ObjectNames.getRootName(senderHolder.getLogId());
+    scenario.store.addRule(
+        request -> request.name().equals(rootName), StoreFault.NONE, Duration.ofMillis(400));
+    if (drainsHolder) {
+      // The drain then moves the key together with the others.
+      senderHolder.drain(TIMEOUT);
+    }
+
+    for (int count = 0; count < 20 && senderHolder.getProcess().isAlive(); count++) {
+      scenario.saveWrite(
+          receiverHolder,
+          scenario.cluster.createWrite(
+              Scenario.KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ true));
+    }
+
+    world.waitUntil(
+        () -> scenario.cluster.getErasures().findPendingErasure(List.of(Scenario.KEY)) == null,
+        Duration.ofMinutes(2));
+    assertThat(scenario.getHead().getSnapshot().getCompletedErasure().getVersion()).isPositive();
   }
 
   @Test
