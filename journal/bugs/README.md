@@ -40,6 +40,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A replica that was paused during an accepted zonal loss repeated invoice numbers](fixed/commit/paused-replica-misses-loss-epoch.md)
 - [After an accepted zonal loss, older jobs never ran](fixed/commit/accepted-loss-stops-jobs.md)
 - [After an accepted zonal loss, a credited transfer stayed pending](fixed/commit/accepted-loss-leaves-transfer-pending.md)
+- [An accepted zonal loss dropped a charged invoice, and its usage was charged again](fixed/commit/accepted-loss-drops-charged-invoice.md)
 - [An accepted zonal loss dropped the credit of a completed transfer](fixed/commit/accepted-loss-drops-credit.md)
 - [After an accepted zonal loss, a complete erasure stayed in the feed and the standby](fixed/commit/accepted-loss-drops-erasure-record.md)
 - [A wrong endpoint, or a new set, replaced what the zonal record knew](fixed/commit/zonal-record-is-overwritten.md)

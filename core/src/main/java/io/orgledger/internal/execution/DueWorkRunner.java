@@ -94,7 +94,11 @@ final class DueWorkRunner {
         }
       } else if (dispatcher.requestGrant(key, entry)) {
         Runnable afterSave = startAttempt(transaction, state, due.id(), entry, round, submitter);
-        return new Completed(createSavedResponse(round, state), afterSave);
+        // An accepted loss must not drop a write that the receiver has acted on (safety rule 64).
+        return new Completed(
+            createSavedResponse(round, state),
+            afterSave,
+            /* needsRegionalSave= */ afterSave != null);
       }
       awaitsPermit = true;
     }

@@ -81,8 +81,8 @@ public interface OperationRunner {
    * A response, with round and version set, that must not leave the replica before the writes it
    * depends on are saved. {@code afterSave} starts external effects at that point.
    *
-   * @param needsRegionalSave whether another key will depend on the write, so that only the
-   *     regional bucket counts as having saved it (safety rule 64)
+   * @param needsRegionalSave whether another key or an external receiver will depend on the write,
+   *     so that only the regional bucket counts as having saved it (safety rule 64)
    */
   record Completed(Response response, @Nullable Runnable afterSave, boolean needsRegionalSave)
       implements Outcome {

@@ -26,10 +26,7 @@ final class OutcomeCommitter {
   /** An idle key's older jobs depend on its entry in the due index (safety rule 64). */
   private static final long INDEX_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-  /**
-   * Bounds the rate of the roots that the attempts and receipts of messages cause on a zonal
-   * stream.
-   */
+  /** Bounds the rate of the roots that delivery attempts and receipts cause on a zonal stream. */
   private static final long ATTEMPT_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   /** Decides a message at its receiver, and returns the receipt. */

@@ -216,11 +216,6 @@ final class CommitPipeline {
     }
   }
 
-  /** Unlike {@link #isOnZonalStream}, also true before the log sends to that stream. */
-  boolean isStreamZonal() {
-    return stream.isZonal();
-  }
-
   boolean isOnZonalStream() {
     return isStreaming() && stream.isZonal();
   }

@@ -64,7 +64,7 @@ public final class LogKeyEntry implements LoggedRound {
   private @Nullable Runnable onReleased;
   private boolean allowsEarlyEnd;
 
-  /** The erasures that a zonal stream may save, and whose change records no root has yet. */
+  /** The erasures that are unsaved, or whose change records only zonal buckets have. */
   int zonalErasureCount;
 
   /** Whether the next commit has this key in its list. */

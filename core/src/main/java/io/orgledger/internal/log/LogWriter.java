@@ -185,9 +185,11 @@ public final class LogWriter {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
     KeyState state = requireNonNull(key.getState());
-    boolean isZonalErasure =
-        state.getErasure().getVersion() == state.getVersion() && pipeline.isStreamZonal();
-    Runnable next = isZonalErasure ? addZonalErasure(key, onSaved) : onSaved;
+    // The log can attach to a zonal stream before it builds the batch, so every erasure counts.
+    Runnable next =
+        state.getErasure().getVersion() == state.getVersion()
+            ? addZonalErasure(key, onSaved)
+            : onSaved;
     pipeline.appendWrite(key, changes.appendWrite(key, state, next, onLoggable));
   }
 

@@ -6,6 +6,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.Outbox;
 import io.orgledger.api.Query;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
@@ -22,6 +23,7 @@ import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,15 @@ class ZonalTransferLossScenarioTest {
           Codec.LONG,
           Codec.STRING,
           (transaction, amount) -> transaction.send(SENDER, ADD, amount));
+  private static final Outbox<Long, Empty> CHARGES =
+      Outbox.of("charges", Codec.LONG, Codec.EMPTY, (transaction, id, amount, answer) -> {});
+  private static final Command<Long, Boolean> CHARGE =
+      Command.of(
+          "charge",
+          1,
+          Codec.LONG,
+          Codec.of(unused -> new byte[0], unused -> true),
+          (transaction, amount) -> transaction.enqueue(CHARGES, "charge", amount));
   private static final Query<Empty, Long> BALANCE =
       Query.of("balance", 1, Codec.EMPTY, Codec.LONG, (view, none) -> view.getLong("balance"));
 
@@ -68,6 +79,7 @@ class ZonalTransferLossScenarioTest {
   private final SimulatedWorld world = scenario.world;
   private final SimulatedReplica senderHolder;
   private final SimulatedReplica receiverHolder;
+  private final List<Boolean> wasOnlyZonalAtDelivery = new ArrayList<>();
   private boolean isCompleted;
 
   ZonalTransferLossScenarioTest() {
@@ -76,6 +88,14 @@ class ZonalTransferLossScenarioTest {
             .addCommand(ADD)
             .addCommand(TRANSFER)
             .addCommand(TRANSFER_BACK)
+            .addCommand(CHARGE)
+            .addOutbox(
+                CHARGES,
+                delivery -> {
+                  wasOnlyZonalAtDelivery.add(
+                      scenario.audit.isOnlyZonal(SENDER, scenario.audit.getSavedVersion(SENDER)));
+                  return CompletableFuture.completedStage(Empty.INSTANCE);
+                })
             .addQuery(BALANCE)
             .addMessage(
                 ADD,
@@ -160,6 +180,16 @@ class ZonalTransferLossScenarioTest {
         () -> scenario.cluster.getErasures().findPendingErasure(List.of(Scenario.KEY)) == null,
         Duration.ofMinutes(2));
     assertThat(scenario.getHead().getSnapshot().getCompletedErasure().getVersion()).isPositive();
+  }
+
+  @Test
+  void deliversOutboxEntryOnlyOnceRootHasIt() {
+    saveWrite(senderHolder, SENDER, CHARGE, 100);
+    writeUntil(senderHolder, () -> !wasOnlyZonalAtDelivery.isEmpty());
+
+    assertThat(wasOnlyZonalAtDelivery)
+        .as("an accepted loss would drop a delivered entry")
+        .containsExactly(false);
   }
 
   @Test
