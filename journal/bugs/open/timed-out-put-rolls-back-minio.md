@@ -30,10 +30,9 @@ The pool now has room for them (`servesRequestWhileManyExpiredPutsKeepTheirConne
 In that tester's 70 kills, one seal was undone and none of 56,670 saved writes was lost. Before the fix, replicas exited in 2 of 2 runs with long stalls, and one run lost writes; with it, in 0 of 4.
 Behind nginx with the settings of docs/stores.md, the script undid none of 5,304 aborted creations, against 83 of 3,645 without it.
 
-Off loopback, writers now [refuse a MinIO without a proxy](../../decisions/store/store-contract.md) unless that is allowed.
+Writers now [refuse a MinIO without a proxy](../../decisions/store/store-contract.md) unless that is allowed.
 
 **No read can detect it.** The late put can land after any read-back, and then leaves the bucket of a fleet that was killed before the later puts. Only a protocol that never relies on a conditional put is immune:
 each writer would put objects under names of its own, and then list those of the others. That is a second round trip for every commit, on every store, so the store is refused instead.
-On loopback it is still accepted by default, because the demo and local development use it there. That case is a choice, and no proof covers it.
 
 **Tests.** `S3ResponseTest.keepsConnectionOfSentPutOpenUntilItsLateResponse`. `StorageScenarioTest.keepsWritesIfStoreCommitsPutOfDeadHolderOverLaterOne` is an expected failure.

@@ -15,7 +15,7 @@ Three properties of real stores broke a guarantee without an error. A model that
 | Property | Option | Verdict |
 | --- | --- | --- |
 | Late commits | Read back every commit | Another round trip for each commit, and the late put can land after that read too |
-| | Fail each put that is answered with `Server: MinIO`, off loopback | Chosen. The first put is the start-up probe's. Readers still work, so the data can be exported |
+| | Fail each put that is answered with `Server: MinIO` | Chosen, at first [only off loopback](../../bugs/fixed/store/minio-on-loopback.md). The first put is the start-up probe's. Readers still work, so the data can be exported |
 | Versioning | Fail puts or deletes | Stops billing, or the retirement of logs, for a fault that only concerns erasures |
 | | Read the bucket's setting | Another permission, and a poll |
 | | A replica that has seen a version id confirms no purge, and completes no erasure | Chosen. Each erasure puts the head and every open log's root before it completes, so the signal needs no request |
@@ -34,4 +34,4 @@ Listing `logs/` for late runs would take one request for every 1,000 objects of 
 
 ## Tests
 
-`BucketTest.refusesToWriteToMinioOffLoopbackWithoutOverride`, `BlockingShardTest`, `ErasureScenarioTest.staysPending…` and `ErasureScenarioTest.sweep…`. The refusal, the warning and the versioning problem were also seen on a real MinIO.
+`BucketTest.refusesToWriteToMinioWithoutOverride`, `BlockingShardTest`, `ErasureScenarioTest.staysPending…` and `ErasureScenarioTest.sweep…`. The refusal, the warning and the versioning problem were also seen on a real MinIO.

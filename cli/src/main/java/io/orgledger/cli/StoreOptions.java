@@ -72,8 +72,7 @@ public final class StoreOptions {
   @Option(
       names = "--allow-direct-minio",
       description =
-          "Write to a MinIO server off loopback without a proxy. Under overload that can lose saved"
-              + " writes.")
+          "Write to a MinIO server without a proxy. Under overload that can lose saved writes.")
   boolean directMinioAllowed;
 
   // Off, because such a cluster lacks all later writes and erasures; turn it on to recover the

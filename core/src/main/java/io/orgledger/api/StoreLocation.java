@@ -153,7 +153,7 @@ public final class StoreLocation {
     return instanceMetadataEnabled;
   }
 
-  /** Returns whether puts may go to a MinIO server off loopback without a proxy. */
+  /** Returns whether puts may go to a MinIO server without a proxy. */
   public boolean isDirectMinioAllowed() {
     return directMinioAllowed;
   }
@@ -329,8 +329,8 @@ public final class StoreLocation {
     }
 
     /**
-     * Allows puts to a server off loopback that answers with {@code Server: MinIO}, which saves its
-     * proxy. Default: false, since an overloaded MinIO can commit a put over later ones after its
+     * Allows puts to a server that answers with {@code Server: MinIO}, which saves its proxy.
+     * Default: false, since an overloaded MinIO can commit a put over later ones after its
      * connection has closed, which loses saved writes. Set it for test data, or behind a proxy that
      * completes such puts but passes that header on. See journal/decisions/store/store-contract.md.
      */

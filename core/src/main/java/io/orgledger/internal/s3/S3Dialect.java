@@ -58,7 +58,7 @@ final class S3Dialect implements StoreDialect {
     objectPathPrefix =
         (bucketPath.endsWith("/") ? bucketPath : bucketPath + "/")
             + SdkHttpUtils.urlEncodeIgnoreSlashes(shard.prefix());
-    refusesMinio = !location.isLoopback() && !location.isDirectMinioAllowed();
+    refusesMinio = !location.isDirectMinioAllowed();
   }
 
   static StoreEndpoint createEndpoint(

@@ -217,10 +217,12 @@ class BucketTest {
   }
 
   @Test
-  void refusesToWriteToMinioOffLoopbackWithoutOverride() {
+  void refusesToWriteToMinioWithoutOverride() {
     try (var proxy = new StoreProxy(emulator.getEndpoint(), 1 << 30, etag -> etag)) {
-      proxy.setServerName("MinIO");
       String clusterId = openThroughProxy(proxy).getClusterId();
+      proxy.setServerName("MinIO");
+      assertThatThrownBy(() -> openThroughProxy(proxy))
+          .hasMessageContainingAll("the server is MinIO", "--allow-direct-minio");
       // This name of 127.0.0.1 does not count as loopback.
       URI remoteEndpoint = URI.create("http://[::ffff:127.0.0.1]:" + proxy.getEndpoint().getPort());
       StoreLocation remote = newLocationAt(remoteEndpoint, "a").build();

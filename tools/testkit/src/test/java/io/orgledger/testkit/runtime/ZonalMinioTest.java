@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.loop.EventLoop;
@@ -29,7 +28,6 @@ class ZonalMinioTest {
   private static final String SECRET_KEY = "secret";
 
   @Test
-  @ExpectedFailure(message = PUT_RESULT)
   void refusesPutWhileRegionalEndpointIsOnLoopback(@TempDir Path directory) throws Exception {
     try (var emulator =
             Emulator.start(new EmulatorOptions(directory, "ledger").setSecretKey(SECRET_KEY));
