@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,16 @@ record ExportPartition(KeyPartition partition, String clusterId, @Nullable Strin
     List<String> problems = new ArrayList<>();
     partitionsByCluster.values().forEach(group -> addProblems(group, required, problems));
     return problems;
+  }
+
+  /** Returns whether nothing shows that the partitions of a cluster are from one export. */
+  static boolean lacksExportId(List<ExportPartition> partitions) {
+    List<String> clusterIds =
+        partitions.stream()
+            .filter(partition -> partition.exportId == null)
+            .map(ExportPartition::clusterId)
+            .toList();
+    return Set.copyOf(clusterIds).size() < clusterIds.size();
   }
 
   private static void addProblems(

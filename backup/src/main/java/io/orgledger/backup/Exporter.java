@@ -6,6 +6,7 @@ import io.orgledger.api.OrgledgerException;
 import io.orgledger.api.StoreReader;
 import io.orgledger.backup.Totals.Count;
 import io.orgledger.internal.base.ConsecutiveTimeoutCounter;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,7 @@ public final class Exporter {
   private boolean isResumed;
   private KeyPartition partition = KeyPartition.ALL;
   private @Nullable String exportId;
+  private Supplier<FeatureLevel> featureLevelReader = () -> FeatureLevel.LATEST;
   private LossEpochs losses = LossEpochs.NONE;
   private @Nullable DeliveryObserver deliveries;
 
@@ -77,6 +80,12 @@ public final class Exporter {
   /** Makes the export state the losses of saved writes that the cluster has had. */
   public Exporter setLossEpochs(LossEpochs losses) {
     this.losses = losses;
+    return this;
+  }
+
+  /** {@code reader} runs after the last scan, since the level can rise during the export. */
+  public Exporter setFeatureLevelReader(Supplier<FeatureLevel> reader) {
+    featureLevelReader = reader;
     return this;
   }
 
@@ -223,7 +232,10 @@ public final class Exporter {
       if (cursor == null) {
         reportMissingHeads(output, start.totals());
         checkCutConsistent(start, /* requiresAllKeys= */ start.totals().isComplete());
-        stream.write(output.getManifest().formatLine(start.totals(), losses, origin));
+        stream.write(
+            output
+                .getManifest()
+                .formatLine(start.totals(), losses, origin, featureLevelReader.get()));
       }
       stream.flush();
       channel.force(/* metaData= */ true);

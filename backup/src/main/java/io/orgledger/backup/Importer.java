@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports a file, or the files of a partitioned export. It keeps no checkpoint: the store records
@@ -26,6 +27,7 @@ public final class Importer {
   private final Format1Owner format1Owner;
   private KeyPartition partition = KeyPartition.ALL;
   private boolean isFinalExport;
+  private boolean unverifiedAllowed;
 
   public Importer(StoreAccessSettings settings, BackupListener listener) {
     this(settings, listener, Format1Owner.INFERRED);
@@ -47,6 +49,12 @@ public final class Importer {
     return this;
   }
 
+  /** Accepts files that cannot show that they are one whole export. */
+  public Importer setUnverifiedAllowed(boolean unverifiedAllowed) {
+    this.unverifiedAllowed = unverifiedAllowed;
+    return this;
+  }
+
   /** Imports only {@code partition}, and requires only the export's files that overlap it. */
   public Importer setPartition(KeyPartition partition) {
     this.partition = partition;
@@ -55,7 +63,14 @@ public final class Importer {
 
   /** Validates and sums the organizations of {@code paths}, without a store. */
   public Totals checkFiles(List<Path> paths) throws IOException {
-    return checkOrgs(openFiles(paths));
+    List<ImportFile> files = openFiles(paths);
+    Totals totals = checkOrgs(files);
+    String problem = findUnverifiedProblem(files);
+    if (problem != null) {
+      listener.onProblem(problem);
+      totals.addCount(Count.BAD_LINES, 1);
+    }
+    return totals;
   }
 
   /**
@@ -77,6 +92,10 @@ public final class Importer {
           (files.size() == 1 ? first.getPath() + " is" : "the files are")
               + " a damaged or incomplete export, so nothing was imported;"
               + " --allow-incomplete imports its intact organizations");
+    }
+    String problem = incompleteAllowed ? null : findUnverifiedProblem(files);
+    if (problem != null) {
+      throw new IOException("nothing was imported: " + problem);
     }
     Totals totals;
     try (StoreWriter writer = openWriter(files, location)) {
@@ -123,6 +142,19 @@ public final class Importer {
       files.add(file);
     }
     return files;
+  }
+
+  private @Nullable String findUnverifiedProblem(List<ImportFile> files) {
+    if (unverifiedAllowed) {
+      return null;
+    }
+    if (files.get(0).hasFormat1Lines()) {
+      return "an export of format 1 may be truncated; if the totals of --dry-run equal those of the export, add --allow-unverified";
+    }
+    return ExportPartition.lacksExportId(
+            files.stream().flatMap(file -> file.getExportPartitions().stream()).toList())
+        ? "the partitions have no --export-id, so they may be from different exports; if they are from one, add --allow-unverified"
+        : null;
   }
 
   private boolean isIntact(List<ImportFile> files) throws IOException {

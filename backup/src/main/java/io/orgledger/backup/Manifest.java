@@ -1,5 +1,6 @@
 package io.orgledger.backup;
 
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.json.JsonFields;
 import io.orgledger.json.JsonWriter;
 import java.util.HexFormat;
@@ -15,11 +16,21 @@ record Manifest(long lineCount, long checksumSum) {
   static final String MEMBER = "manifest";
   static final String LOSSY_RESTORE_MEMBER = "lossy_restore_ms";
   static final String OMITS_ORGS_MEMBER = "omits_orgs";
+
+  /**
+   * The format of an export at feature level 4. Earlier releases refuse a whole file for the format
+   * of its manifest, but only one organization for that of a line.
+   */
+  private static final int LEVEL_4_FORMAT_VERSION = 3;
+
   static final Manifest EMPTY = new Manifest(0, 0);
 
   /** Parses the object that {@link #putMembers} wrote. */
   static Manifest parseManifest(JsonFields fields) {
-    SnapshotFormat.parseFormat(fields);
+    long format = fields.getInteger("format");
+    if (format < 1 || format > LEVEL_4_FORMAT_VERSION) {
+      throw fields.newChoiceError("format", "from 1 to " + LEVEL_4_FORMAT_VERSION);
+    }
     return new Manifest(
         fields.getInteger("line_count"),
         HexFormat.fromHexDigitsToLong(SnapshotFormat.getHexDigits(fields, "checksum_sum", 16)));
@@ -34,7 +45,11 @@ record Manifest(long lineCount, long checksumSum) {
   }
 
   JsonWriter putMembers(JsonWriter json) {
-    return json.putNumber("format", SnapshotFormat.FORMAT_VERSION)
+    return putMembers(json, SnapshotFormat.FORMAT_VERSION);
+  }
+
+  private JsonWriter putMembers(JsonWriter json, int format) {
+    return json.putNumber("format", format)
         .putNumber("line_count", lineCount)
         .putText("checksum_sum", LineChecksum.formatChecksum(checksumSum));
   }
@@ -44,8 +59,14 @@ record Manifest(long lineCount, long checksumSum) {
    *
    * @param partition null for an export of all organizations
    */
-  byte[] formatLine(Totals totals, LossEpochs losses, @Nullable ExportPartition partition) {
-    JsonWriter json = putMembers(new JsonWriter().beginObject().beginObject(MEMBER));
+  byte[] formatLine(
+      Totals totals, LossEpochs losses, @Nullable ExportPartition partition, FeatureLevel level) {
+    JsonWriter json =
+        putMembers(
+            new JsonWriter().beginObject().beginObject(MEMBER),
+            level.isAtLeast(FeatureLevel.LEVEL_4)
+                ? LEVEL_4_FORMAT_VERSION
+                : SnapshotFormat.FORMAT_VERSION);
     if (losses.clusterMillis() != 0) {
       json.putNumber(LOSSY_RESTORE_MEMBER, losses.clusterMillis());
     }

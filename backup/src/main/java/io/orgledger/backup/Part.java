@@ -82,7 +82,7 @@ record Part(
           if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT) {
             throw new InvalidInputException("org must be a string");
           }
-          org = Identifiers.checkIdentifier("org", parser.getText());
+          org = Identifiers.checkOrg("org", parser.getText());
         }
         case "part" -> {
           number = parser.getValueAsInt();

@@ -3,6 +3,7 @@ package io.orgledger.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Entry;
+import io.orgledger.internal.store.FeatureLevel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +32,8 @@ class SnapshotSpoolTest {
       }
       spool.onEnd();
       Totals totals = spool.writeLines(output);
-      bytes.write(output.getManifest().formatLine(totals, LossEpochs.NONE, null));
+      bytes.write(
+          output.getManifest().formatLine(totals, LossEpochs.NONE, null, FeatureLevel.LATEST));
     }
     assertThat(queueBytes.availablePermits()).isEqualTo(limitBytes);
     return bytes.toByteArray();

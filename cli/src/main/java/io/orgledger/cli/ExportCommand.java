@@ -10,6 +10,7 @@ import io.orgledger.backup.Exporter;
 import io.orgledger.backup.LossEpochs;
 import io.orgledger.internal.bucket.Bucket;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.store.FeatureLevelStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,11 +105,17 @@ final class ExportCommand implements Callable<Integer> {
     if (format == Format.CHANGES) {
       return exportChanges(clusterId, partition);
     }
+    if (exportId == null && !partition.equals(KeyPartition.ALL)) {
+      backup.onProblem(
+          "warning: without --export-id, the import of several partitions needs --allow-unverified");
+    }
     try (StoreReader reader = StoreReader.open(store.getLocation(), backup.getSettings());
         var barrier = new ExportBarrier(store.getLocation(), reader, partition, backup)) {
       return backup.reportTotals(
           new Exporter(reader, backup.concurrency, PAGE_SIZE, backup, file)
               .setPartition(partition, exportId)
+              .setFeatureLevelReader(
+                  () -> FeatureLevelStore.getLevel(Bucket.readRecord(store.getLocation())))
               .setLossEpochs(LossEpochs.ofCluster(cluster))
               .setDeliveryObserver(hasIndependentKeys ? null : barrier)
               .exportStore(store.urls + " at " + store.endpoints, clusterId, resumeRequested));

@@ -53,6 +53,14 @@ final class ImportCommand implements Callable<Integer> {
           "Import the intact organizations of a damaged or incomplete export. Still exits with 1.")
   boolean incompleteAllowed;
 
+  // Off, because such files can lack organizations or mix two backups without any sign. Turn it on
+  // after comparing the totals (journal/bugs/fixed/operations/unverifiable-export-imports.md).
+  @Option(
+      names = "--allow-unverified",
+      description =
+          "Import an export of 0.1.0, or partitions without an --export-id, which cannot show that they are one whole export.")
+  boolean unverifiedAllowed;
+
   @Option(
       names = "--format1-owner",
       paramLabel = "OWNER",
@@ -82,6 +90,7 @@ final class ImportCommand implements Callable<Integer> {
     Importer importer =
         new Importer(backup.getSettings(), backup, format1Owner)
             .setPartition(partitionOption.getPartition())
+            .setUnverifiedAllowed(unverifiedAllowed)
             .setFinalExport(isFinalExport);
     Totals totals =
         dryRun

@@ -119,7 +119,7 @@ class DamagedExportTest {
 
   @Test
   void importsAnExportOfFormat1WithAWarning() throws IOException {
-    CommandResult result = importLines(Files.readAllLines(FORMAT_1_EXPORT));
+    CommandResult result = importLines(Files.readAllLines(FORMAT_1_EXPORT), "--allow-unverified");
 
     assertThat(result.err()).contains("format 1 has no checksums");
     assertThat(expectJson(0, result))
@@ -170,7 +170,7 @@ class DamagedExportTest {
 
     assertThat(lines).isNotEmpty();
     assertRefused(lines, "has no intact job");
-    expectJson(0, importLines(lines, "--format1-owner=application"));
+    expectJson(0, importLines(lines, "--format1-owner=application", "--allow-unverified"));
   }
 
   @Test

@@ -57,7 +57,8 @@ class EarlierReleasesTest {
     assertThat(refused.out()).contains("object cluster: unknown format version 4");
 
     try (var restored = new ReleaseFixture(directory.resolve("restored"))) {
-      restored.expectSuccess(CURRENT, "import", exportFile);
+      restored.expectSuccess(
+          CURRENT, "import", "--allow-unverified=" + release.equals("format1"), exportFile);
       URI restoredUrl = restored.startReplica(CURRENT, "restored").getUrl();
       for (Exchange read : recording.reads()) {
         // A restore pauses the organizations, which their other resources show.
@@ -67,6 +68,24 @@ class EarlierReleasesTest {
         }
       }
       recording.verifyRetries(restoredUrl);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"previous", "format3"})
+  void importsExportInEarlierReleaseOnlyBeforeRise(String release) throws Exception {
+    Path migration = Files.writeString(directory.resolve("orgs.jsonl"), "{\"org\":\"acme\"}");
+    String beforeRise = directory.resolve("before.jsonl").toString();
+    String afterRise = directory.resolve("after.jsonl").toString();
+    fixture.expectSuccess(release, "import", migration.toString());
+    fixture.expectSuccess(CURRENT, "export", beforeRise);
+    fixture.expectSuccess(CURRENT, "migrate");
+    fixture.expectSuccess(CURRENT, "export", afterRise);
+
+    try (var restored = new ReleaseFixture(directory.resolve("restored"))) {
+      assertThat(restored.runCommand(release, "import", afterRise).out())
+          .contains("manifest.format must be from 1 to 2", "nothing was imported");
+      restored.expectSuccess(release, "import", beforeRise);
     }
   }
 

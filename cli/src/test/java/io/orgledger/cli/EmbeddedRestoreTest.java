@@ -68,7 +68,12 @@ class EmbeddedRestoreTest {
   void restoreExport(@TempDir Path directory) throws IOException {
     deployment = new TestDeployment(directory);
     expectJson(
-        0, deployment.runCommand("import", "--json", DamagedExportTest.FORMAT_1_EXPORT.toString()));
+        0,
+        deployment.runCommand(
+            "import",
+            "--json",
+            "--allow-unverified",
+            DamagedExportTest.FORMAT_1_EXPORT.toString()));
   }
 
   @AfterEach

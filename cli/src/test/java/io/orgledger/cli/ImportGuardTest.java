@@ -3,7 +3,6 @@ package io.orgledger.cli;
 import static io.orgledger.cli.TestDeployment.expectJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,6 @@ class ImportGuardTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(message = EXIT_CODE)
   void refusesPartitionsOfTwoExportsWithoutExportId() throws IOException {
     String firstFile = directory.resolve("first.jsonl").toString();
     String secondFile = directory.resolve("second.jsonl").toString();
@@ -33,11 +31,15 @@ class ImportGuardTest {
       assertThat(target.runCommand("import", firstFile, secondFile).exitCode())
           .as(EXIT_CODE)
           .isNotZero();
+      assertThat(target.runCommand("import", "--dry-run", firstFile, secondFile).err())
+          .contains("no --export-id", "--allow-unverified");
+      assertThat(target.runCommand("fsck").exitCode()).as("the target has no cluster").isOne();
+      expectJson(
+          0, target.runCommand("import", "--json", "--allow-unverified", firstFile, secondFile));
     }
   }
 
   @Test
-  @ExpectedFailure(message = VALID_ORG)
   void importsOtherLinesBesideReservedKey() throws IOException {
     try (var deployment = new TestDeployment(directory)) {
       CommandResult result =

@@ -4,6 +4,8 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +34,9 @@ abstract class RestoreFixture {
     expectJson(0, source.runCommand("export", "--json", backup.toString()));
   }
 
-  CommandResult importBackup() {
-    return target.runCommand("import", "--json", backup.toString());
+  CommandResult importBackup(String... flags) {
+    List<String> arguments = new ArrayList<>(List.of("import", "--json", backup.toString()));
+    arguments.addAll(List.of(flags));
+    return target.runCommand(arguments.toArray(String[]::new));
   }
 }

@@ -221,7 +221,6 @@ class RestoreProcedureTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the exit code without the other lines")
   void refusesAFormat1ExportWithMissingLines() throws IOException {
     assertThat(importFormat1Org("ledger").exitCode())
         .as("the exit code without the other lines")
@@ -231,7 +230,7 @@ class RestoreProcedureTest extends RestoreFixture {
   @Test
   @ExpectedFailure(message = "the id that format 1 sends")
   void repeatsTheWebhookIdOfFormat1() throws Exception {
-    expectJson(0, importFormat1Org("erased"));
+    expectJson(0, importFormat1Org("erased", "--allow-unverified"));
     target.startReplica();
     String cause = "6 erasedinvoice " + createInvoice(target, "erased", "i") + " 1 i";
     target.sendRequest("POST", "/v1/orgs/erased/invoices/i/collect", "");
@@ -248,13 +247,13 @@ class RestoreProcedureTest extends RestoreFixture {
         .isEqualTo("msg_" + HexFormat.of().formatHex(digest, 0, 16));
   }
 
-  private CommandResult importFormat1Org(String org) throws IOException {
+  private CommandResult importFormat1Org(String org, String... flags) throws IOException {
     Files.write(
         backup,
         Files.readAllLines(DamagedExportTest.FORMAT_1_EXPORT).stream()
             .filter(line -> line.startsWith("{\"org\":\"" + org))
             .toList());
-    return importBackup();
+    return importBackup(flags);
   }
 
   private static int createInvoice(TestDeployment deployment, String org, String id)

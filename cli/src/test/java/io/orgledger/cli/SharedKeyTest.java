@@ -116,7 +116,11 @@ class SharedKeyTest {
     expectJson(
         0,
         deployment.runCommand(
-            "import", "--json", "--final-export", DamagedExportTest.FORMAT_1_EXPORT.toString()));
+            "import",
+            "--json",
+            "--final-export",
+            "--allow-unverified",
+            DamagedExportTest.FORMAT_1_EXPORT.toString()));
     replica =
         Replica.newBuilder()
             .setStore(deployment.getLocation())

@@ -8,6 +8,9 @@ public final class Limits {
   /** Length of a key. */
   public static final int MAX_KEY_BYTES = 255;
 
+  /** The prefix of the keys that orgledger uses itself. No other key may start with it. */
+  public static final String RESERVED_KEY_PREFIX = "\0orgledger/due/";
+
   /** Length of an entry name, request id, timer id or outbox entry id. */
   public static final int MAX_NAME_BYTES = 1024;
 

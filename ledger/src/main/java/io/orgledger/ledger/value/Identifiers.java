@@ -1,5 +1,7 @@
 package io.orgledger.ledger.value;
 
+import io.orgledger.api.Limits;
+
 /** Validates names chosen by clients: any Unicode text of 1 to 255 bytes, compared exactly. */
 public final class Identifiers {
   public static final int MAX_BYTES = 255;
@@ -12,6 +14,14 @@ public final class Identifiers {
       throw new InvalidInputException(field + " must not be empty");
     }
     return checkText(field, text, MAX_BYTES);
+  }
+
+  /** Like {@link #checkIdentifier}, for the name of an organization. */
+  public static String checkOrg(String field, String text) {
+    if (text.startsWith(Limits.RESERVED_KEY_PREFIX)) {
+      throw new InvalidInputException(field + " must not start with U+0000 and \"orgledger/due/\"");
+    }
+    return checkIdentifier(field, text);
   }
 
   /** Returns {@code text} if UTF-8 can encode it without loss in at most {@code maxBytes}. */
