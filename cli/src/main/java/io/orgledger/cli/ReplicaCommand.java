@@ -159,6 +159,7 @@ final class ReplicaCommand implements Callable<Integer> {
           TimingLog timingLog = timingLogFile == null ? null : new TimingLog(timingLogFile);
           replica;
           LedgerServer server = LedgerServer.start(replica, serverSettings)) {
+        server.shareTokensFile(replica);
         server.setWarmingUp(true);
         if (stop.startReplica(replica)) {
           if (timingLog != null) {

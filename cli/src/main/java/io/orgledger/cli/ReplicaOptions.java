@@ -95,7 +95,7 @@ final class ReplicaOptions {
   @Option(
       names = "--tokens-file",
       paramLabel = "JSON",
-      description = "HTTP tokens with scopes and organization prefixes. Read again every second.")
+      description = "Tokens with scopes and organization prefixes. Read again every second.")
   @Nullable Path tokensFile;
 
   @Option(

@@ -90,6 +90,10 @@ final class ReleaseFixture implements AutoCloseable {
     return command;
   }
 
+  StoreLocation getLocation() {
+    return store.getAddress().location();
+  }
+
   StoreLocation.Shard getShard() {
     return store.getAddress().location().getShards().get(0);
   }

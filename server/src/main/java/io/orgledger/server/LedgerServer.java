@@ -3,6 +3,7 @@ package io.orgledger.server;
 import io.netty.handler.ssl.SslContext;
 import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.embedded.ReplicaCapacity;
 import io.orgledger.internal.embedded.ReplicaTracing;
 import io.orgledger.internal.tcp.ServerTls;
@@ -43,6 +44,7 @@ public final class LedgerServer implements AutoCloseable {
 
   private final Vertx vertx;
   private final ServerSettings settings;
+  private final AccessControl accessControl;
   private final BodyWorkers workers;
   private final HttpListener listener;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -59,7 +61,7 @@ public final class LedgerServer implements AutoCloseable {
       BooleanSupplier isOverloaded,
       @Nullable OpenTelemetryTracer tracer) {
     this.settings = settings;
-    var accessControl =
+    accessControl =
         new AccessControl(
             settings.apiToken(),
             settings.adminToken(),
@@ -142,6 +144,17 @@ public final class LedgerServer implements AutoCloseable {
   /** While this is set, {@code /readyz} answers 503, and other requests are served as usual. */
   public void setWarmingUp(boolean warmingUp) {
     this.warmingUp = warmingUp;
+  }
+
+  /**
+   * Extends {@link ServerSettings#tokensFile}, if there is one, to the peer port of {@code
+   * replica}, which must not have started. Java clients then need a token also on loopback, and may
+   * use the file's admin tokens that have no {@code org_prefix}.
+   */
+  public void shareTokensFile(Replica replica) {
+    if (settings.tokensFile() != null) {
+      replica.unwrap(EmbeddedReplica.class).setAdminTokenSource(accessControl::getFileAdminTokens);
+    }
   }
 
   /** Returns the base URL, with the port that was bound. */

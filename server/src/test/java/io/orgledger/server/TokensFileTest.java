@@ -138,6 +138,7 @@ class TokensFileTest {
       quoteCharacter = '`',
       value = {
         "{'token':TOKEN}                                        | one JSON object",
+        "{'TOKEN':'admin'}                                      | only the members",
         "{'token':'short','scope':'read'}                       | at least 16 characters",
         "{'token':'TOKEN','scope':'reed'}                       | scope must list",
         "{'token':'TOKEN','scope':'read','prefix':'a'}          | prefix",

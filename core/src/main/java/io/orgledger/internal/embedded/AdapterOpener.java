@@ -36,10 +36,7 @@ final class AdapterOpener {
     try {
       return waitForTask(settings.startTimeout().toNanos());
     } catch (CancellationException e) {
-      throw new OrgledgerException(
-          OrgledgerException.Reason.STOPPED,
-          "replica " + settings.name() + " was closed during its start",
-          null);
+      throw createCancellation(settings);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause
@@ -63,6 +60,13 @@ final class AdapterOpener {
               + settings.startTimeout(),
           null);
     }
+  }
+
+  static OrgledgerException createCancellation(ReplicaSettings settings) {
+    return new OrgledgerException(
+        OrgledgerException.Reason.STOPPED,
+        "replica " + settings.name() + " was closed during its start",
+        null);
   }
 
   private Adapters waitForTask(long timeoutNanos)

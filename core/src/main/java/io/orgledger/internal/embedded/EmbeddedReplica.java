@@ -21,6 +21,7 @@ import io.orgledger.internal.embedded.SubmissionQueue.Submission;
 import io.orgledger.internal.engine.LogEngine;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.loop.CallbackDispatcher;
+import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.ResultCallbacks;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -34,11 +35,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Replica} of an application: encodes its calls, and orders start and close. */
@@ -63,8 +68,12 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
   private volatile @Nullable RunningReplica running;
   private volatile boolean handedOff;
 
+  /** Completes with null if the start fails, or once a drain's timeout cancels it. */
+  private final CompletableFuture<@Nullable RunningReplica> startResult = new CompletableFuture<>();
+
+  private volatile boolean startCalled;
+
   // Guarded by this.
-  private boolean startCalled;
   private boolean closed;
 
   public EmbeddedReplica(ReplicaSettings settings, Environment environment) {
@@ -82,6 +91,14 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
     RunningReplica replica = running;
     long skewMillis = replica == null ? 0 : replica.timeSource.getSkewMillis();
     return Math.abs(skewMillis) > TimeSource.TOLERANCE_MILLIS ? skewMillis : 0;
+  }
+
+  /** See {@link Environment#setAdminTokenSource}. */
+  public synchronized void setAdminTokenSource(Supplier<Set<String>> source) {
+    if (startCalled) {
+      throw new IllegalStateException("replica " + getName() + " has already started");
+    }
+    environment.setAdminTokenSource(source);
   }
 
   @Override
@@ -106,6 +123,16 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
       throw new IllegalStateException("replica " + getName() + " was started or closed before");
     }
     startCalled = true;
+    try {
+      RunningReplica replica = startReplica();
+      running = replica;
+      replica.monitorImports(this);
+    } finally {
+      startResult.complete(null);
+    }
+  }
+
+  private RunningReplica startReplica() {
     long startNanos = System.nanoTime();
     RunningReplica replica;
     try {
@@ -117,13 +144,16 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
           Reason.STOPPED, "replica " + getName() + " cannot start: " + e.getMessage(), e);
     }
     try {
+      var unused = startResult.thenRun(replica::cancelStart);
       replica.start(settings.startTimeout().minusNanos(System.nanoTime() - startNanos));
+      if (!startResult.complete(replica)) {
+        throw AdapterOpener.createCancellation(settings);
+      }
     } catch (RuntimeException e) {
       replica.close();
       throw e;
     }
-    running = replica;
-    replica.monitorImports(this);
+    return replica;
   }
 
   @Override
@@ -160,12 +190,14 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
 
   @Override
   public <R> CompletableFuture<WriteResult<R>> submit(Write<R> write, Duration timeout) {
-    return submitOne(encode(write), timeout, response -> decode(write, response));
+    return submitOne(
+        encode(write, /* isTraceable= */ true), timeout, response -> decode(write, response));
   }
 
   @Override
   public <R> void submitAll(
       List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener) {
+    Callbacks.checkExecutor("executor", executor);
     if (writes.isEmpty()) {
       return;
     }
@@ -175,7 +207,7 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
     for (Write<R> write : writes) {
       int index = codecs.size();
       codecs.add(write.command().getResultCodec());
-      requests[index] = encode(write);
+      requests[index] = encode(write, index < TraceParents.MAX_TRACED_WRITES_PER_CALL);
       // The size is memoized, which takes its computation for a forward off the protocol thread.
       int unused = requests[index].getSerializedSize();
     }
@@ -293,34 +325,44 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
 
   @Override
   public void handOffKeys(Duration timeout) {
-    RunningReplica replica = waitForStart();
-    if (replica != null) {
-      handedOff = true;
-      replica.handOffKeys(limitTimeout(timeout));
-    }
+    runAfterStart(
+        timeout,
+        (replica, remaining) -> {
+          handedOff = true;
+          replica.handOffKeys(remaining);
+        });
   }
 
   @Override
   public void drain(Duration timeout) {
-    RunningReplica replica = waitForStart();
-    if (replica != null) {
-      replica.drain(limitTimeout(timeout));
-    }
+    runAfterStart(timeout, RunningReplica::drain);
   }
 
-  /** Returns the running replica, after a concurrent {@link #start} has returned. */
-  private @Nullable RunningReplica waitForStart() {
-    if (running != null) {
-      return running;
+  /**
+   * Passes the running replica and the rest of {@code timeout} to {@code step}. A concurrent {@link
+   * #start} is cancelled: at once while it opens the store, and at the timeout while it joins,
+   * since it may then have keys to hand off.
+   */
+  private void runAfterStart(Duration timeout, BiConsumer<RunningReplica, Duration> step) {
+    if (!startCalled) {
+      return;
     }
-    synchronized (this) {
-      return running;
+    long startNanos = System.nanoTime();
+    Duration limited = limitTimeout(timeout);
+    closeRequest.complete(null);
+    RunningReplica replica =
+        startResult.completeOnTimeout(null, limited.toNanos(), TimeUnit.NANOSECONDS).join();
+    if (replica != null) {
+      Duration remaining = limited.minusNanos(System.nanoTime() - startNanos);
+      step.accept(replica, remaining.isNegative() ? Duration.ZERO : remaining);
     }
   }
 
   @Override
   public void close() {
     closeRequest.complete(null);
+    // A start holds the lock.
+    runAfterStart(CLOSE_DRAIN_TIMEOUT, (replica, remaining) -> {});
     synchronized (this) {
       if (!closed) {
         drain(handedOff ? CLOSE_TIMEOUT_AFTER_HANDOFF : CLOSE_DRAIN_TIMEOUT);
@@ -340,9 +382,9 @@ public final class EmbeddedReplica implements Replica, ReplicaCapacity, ReplicaT
     closed = true;
   }
 
-  private Request encode(Write<?> write) {
+  private Request encode(Write<?> write, boolean isTraceable) {
     Request request = Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong());
-    return settings.tracer() == null
+    return settings.tracer() == null || !isTraceable
         ? request
         : Messages.addTraceParent(request, TraceParents.findCurrent());
   }

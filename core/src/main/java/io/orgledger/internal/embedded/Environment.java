@@ -8,6 +8,7 @@ import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.network.Network;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.ObjectStore;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,6 +18,12 @@ import java.util.function.Supplier;
 /** The clock, store and network of a replica: real ones, or those of an in-memory cluster. */
 public interface Environment {
   EventLoop createLoop(Consumer<Throwable> onFatalError);
+
+  /**
+   * Gives remote clients, if this environment has any, further admin tokens that may change. Each
+   * client then needs a token. Precedes {@link #openAdapters}.
+   */
+  default void setAdminTokenSource(Supplier<Set<String>> source) {}
 
   /** The clock and the store client of one engine. */
   record EngineAdapters(Scheduler scheduler, ObjectStore store) {}

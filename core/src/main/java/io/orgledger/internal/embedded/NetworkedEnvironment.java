@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,6 +113,11 @@ public final class NetworkedEnvironment implements Environment {
               ? ClientAccess.Level.API
               : ClientAccess.Level.INTERNAL;
         });
+  }
+
+  @Override
+  public void setAdminTokenSource(Supplier<Set<String>> source) {
+    clientAccess.setAdminTokenSource(source);
   }
 
   @Override

@@ -281,6 +281,11 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
     adapters.serveClients().accept(engine);
   }
 
+  /** Makes {@link #start} throw, unless the engines already serve. Any thread. */
+  void cancelStart() {
+    started.completeExceptionally(AdapterOpener.createCancellation(settings));
+  }
+
   /** Starts the work for imported keys, which sends its queries through {@code replica}. */
   void monitorImports(Replica replica) {
     loop.execute(

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,21 @@ public final class Callbacks {
             null,
             true);
     return (NonBlockingExecutor) workers::execute;
+  }
+
+  /** Refuses a pool that is known to drop tasks, whose results would never be delivered. */
+  public static Executor checkExecutor(String parameter, Executor executor) {
+    if (executor instanceof ThreadPoolExecutor pool
+        && (pool.getRejectedExecutionHandler() instanceof ThreadPoolExecutor.DiscardPolicy
+            || pool.getRejectedExecutionHandler()
+                instanceof ThreadPoolExecutor.DiscardOldestPolicy)) {
+      throw new IllegalArgumentException(
+          parameter
+              + " must not discard tasks, but has the policy "
+              + pool.getRejectedExecutionHandler().getClass().getName()
+              + "; let it reject, block or run them");
+    }
+    return executor;
   }
 
   /** Runs {@code callback} once: on {@code executor}, or on a shared pool if that refuses it. */

@@ -1,7 +1,9 @@
 package io.orgledger.internal.tcp;
 
 import io.orgledger.internal.proto.Request;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens that Java clients authenticate with, and what each token permits. */
@@ -12,6 +14,7 @@ public final class ClientAccess {
   final @Nullable String apiToken;
   final @Nullable String adminToken;
   public final Function<Request, Level> requiredLevel;
+  volatile @Nullable Supplier<Set<String>> adminTokenSource;
 
   /**
    * In increasing order of privilege. No client has {@code INTERNAL}, which covers unknown names.
@@ -43,6 +46,14 @@ public final class ClientAccess {
       throw new IllegalArgumentException("adminToken must differ from apiToken");
     }
     this.requiredLevel = requiredLevel;
+  }
+
+  /**
+   * Grants {@code ADMIN} to each token while {@code source} returns it, and refuses clients without
+   * a token. {@code source} must be thread-safe and must not block.
+   */
+  public void setAdminTokenSource(Supplier<Set<String>> source) {
+    adminTokenSource = source;
   }
 
   /** Refuses tokens that are too weak for a port that is not on loopback. */

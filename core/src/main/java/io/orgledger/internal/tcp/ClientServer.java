@@ -9,6 +9,10 @@ import io.orgledger.internal.tcp.Handshake.Grant;
 import io.orgledger.internal.tcp.Handshake.Policy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each Java client a session with the permissions of its token. */
 final class ClientServer {
@@ -26,29 +30,46 @@ final class ClientServer {
   }
 
   Policy createPolicy(boolean isLoopback) {
-    List<Grant> grants = new ArrayList<>();
-    if (access.adminToken != null) {
-      grants.add(createGrant(access.adminToken, Level.ADMIN));
-    }
     if (access.apiToken != null) {
-      grants.add(createGrant(access.apiToken, Level.API));
-      return new Policy(grants, "wrong or missing API token");
+      return new Policy(() -> listGrants(access.apiToken), "wrong or missing API token");
     }
-    if (!isLoopback) {
-      return new Policy(grants, "the replica needs an API token to serve clients off loopback");
+    if (access.adminTokenSource != null) {
+      return new Policy(
+          () -> listGrants(null),
+          "the replica has no API token, so a client needs an admin token without an org_prefix");
     }
-    grants.add(createGrant("", Level.API));
-    return new Policy(grants, "the client has a token that the replica does not have");
+    return isLoopback
+        ? new Policy(() -> listGrants(""), "the client has a token that the replica does not have")
+        : new Policy(
+            () -> listGrants(null), "the replica needs an API token to serve clients off loopback");
   }
 
-  private Grant createGrant(String token, Level level) {
+  private List<Grant> listGrants(@Nullable String apiToken) {
+    List<Grant> grants = new ArrayList<>();
+    if (access.adminToken != null) {
+      grants.add(createGrant(access.adminToken, Level.ADMIN, () -> true));
+    }
+    if (apiToken != null) {
+      grants.add(createGrant(apiToken, Level.API, () -> true));
+    }
+    Supplier<Set<String>> source = access.adminTokenSource;
+    if (source != null) {
+      for (String token : source.get()) {
+        grants.add(createGrant(token, Level.ADMIN, () -> source.get().contains(token)));
+      }
+    }
+    return grants;
+  }
+
+  private Grant createGrant(String token, Level level, BooleanSupplier isTokenValid) {
     return new Grant(
         ByteString.copyFromUtf8(token),
         socket ->
             transport
                 .<ClientFrame>createInboundConnection(
                     /* isFromClient= */ true,
-                    channel -> new ClientSession(loop, engine, access, level, channel))
+                    channel ->
+                        new ClientSession(loop, engine, access, level, isTokenValid, channel))
                 .attachSocket(socket, ClientProtocol.MAX_CLIENT_FRAME_BYTES));
   }
 }

@@ -16,6 +16,7 @@ import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.tcp.ClientAccess.Level;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
   private final ReplicaProtocol engine;
   private final ClientAccess access;
   private final Level level;
+  private final BooleanSupplier isTokenValid;
   private final FrameChannel connection;
   private ReplicaFrame.@Nullable Builder batch;
   private int batchBytes;
@@ -44,6 +46,18 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
       ClientAccess access,
       Level level,
       FrameChannel connection) {
+    this(loop, engine, access, level, () -> true, connection);
+  }
+
+  /** The session ends at the first frame for which {@code isTokenValid} returns false. */
+  ClientSession(
+      Scheduler loop,
+      ReplicaProtocol engine,
+      ClientAccess access,
+      Level level,
+      BooleanSupplier isTokenValid,
+      FrameChannel connection) {
+    this.isTokenValid = isTokenValid;
     this.loop = loop;
     this.engine = engine;
     this.access = access;
@@ -58,6 +72,10 @@ public final class ClientSession implements Connection.Listener<ClientFrame> {
 
   @Override
   public void onMessage(ClientFrame frame) {
+    if (!isTokenValid.getAsBoolean()) {
+      connection.close("the client's token has been removed");
+      return;
+    }
     for (int index = 0; index < frame.getRequestsCount(); index++) {
       if (index % CpuCache.GROUP_SIZE == 0) {
         touchRequests(frame, index);

@@ -38,7 +38,7 @@ final class Handshake {
   record Grant(ByteString secret, Consumer<FrameSocket> onAuthenticated) {}
 
   /** The secrets that are valid for one kind of connection, and the error for any other. */
-  record Policy(List<Grant> grants, String error) {}
+  record Policy(Supplier<List<Grant>> grants, String error) {}
 
   /** The connecting side of a handshake. */
   interface Initiator {
@@ -199,7 +199,7 @@ final class Handshake {
             socket,
             nonce,
             proof,
-            new Policy(List.of(grant), UNKNOWN_PEER_KEY),
+            new Policy(() -> List.of(grant), UNKNOWN_PEER_KEY),
             keys.getClusterId());
       } catch (IOException invalidKey) {
         refuseConnection(socket, UNKNOWN_PEER_KEY);
@@ -210,7 +210,7 @@ final class Handshake {
   /** Returns whether {@code proof} matched a grant of {@code policy}. */
   private static boolean answerProof(
       FrameSocket socket, ByteString nonce, HandshakeProof proof, Policy policy, long clusterId) {
-    for (Grant grant : policy.grants()) {
+    for (Grant grant : policy.grants().get()) {
       if (SecretProof.tryAcceptProof(socket, nonce, proof, grant.secret(), clusterId)) {
         grant.onAuthenticated().accept(socket);
         return true;

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between OpenTelemetry's contexts and the ids that requests carry. */
 public final class TraceParents {
+  /**
+   * Only the first writes of one call are traced. Each has several spans, which the protocol thread
+   * creates, and an exporter's queue holds 2,048 by default.
+   */
+  public static final int MAX_TRACED_WRITES_PER_CALL = 100;
+
   private static final int LONG_DIGITS = 16;
 
   private TraceParents() {}

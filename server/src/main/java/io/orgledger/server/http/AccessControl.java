@@ -8,8 +8,10 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.orgledger.internal.loop.WarningLog;
 import io.orgledger.ledger.value.InvalidInputException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens, from the flags and from a file that may change. Thread-safe. */
@@ -45,6 +47,11 @@ public final class AccessControl {
     if (token != null) {
       flagTokens.addToken(token, grant);
     }
+  }
+
+  /** Returns the file's current admin tokens that have no {@code org_prefix}. */
+  public Set<String> getFileAdminTokens() {
+    return Collections.unmodifiableSet(tokens.getClientTokens());
   }
 
   /** Reads the file again, and blocks meanwhile. An invalid file changes nothing. */

@@ -72,7 +72,12 @@ final class TokenFile {
   }
 
   private static void addEntry(TokenTable table, JsonFields entry, String label) {
-    entry.allowOnly("name", "token", "scope", "org_prefix");
+    try {
+      entry.allowOnly("name", "token", "scope", "org_prefix");
+    } catch (RejectedException mayQuoteToken) {
+      throw new IllegalArgumentException(
+          label + " may have only the members name, token, scope and org_prefix");
+    }
     String token = entry.getText("token").strip();
     ClientAccess.checkTokenStrength(label + ".token", token);
     Set<Access> scopes = EnumSet.noneOf(Access.class);
@@ -88,6 +93,9 @@ final class TokenFile {
     String orgPrefix = entry.hasValue("org_prefix") ? entry.getIdentifier("org_prefix") : "";
     if (!table.addToken(token, new Grant(scopes, orgPrefix))) {
       throw new IllegalArgumentException(label + ".token equals another token");
+    }
+    if (scopes.contains(Access.ADMIN) && orgPrefix.isEmpty()) {
+      table.addClientToken(token);
     }
   }
 }
