@@ -86,6 +86,10 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: http
 
+- [One sampled batch made spans for each of its writes](fixed/http/sampled-batch-floods-spans.md)
+- [Valid events were refused for a member or an encoding](fixed/http/valid-events-refused.md)
+- [`--tokens-file` did not cover the peer port, and an error quoted a token](fixed/http/tokens-file-misses-peer-port.md)
+- [A reserved key got 500 on reads, and stopped a whole import](fixed/http/reserved-key-gets-500.md)
 - [`explain` named other organizations](fixed/http/explain-names-other-keys.md)
 - [A withdrawn replica refused the fleet listings](fixed/http/withdrawn-replica-refuses-listings.md)
 - [One Java event made pages of the feed malformed](fixed/http/malformed-properties-break-pages.md)
@@ -210,6 +214,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: library
 
+- [`drain` and `handOffKeys` waited for a concurrent start beyond their timeouts](fixed/library/drain-waits-for-start.md)
+- [A pool that discards tasks left futures incomplete until `close`](fixed/library/discarding-executor.md)
 - [`advanceClock` parks an entry whose handler succeeds](fixed/library/advance-clock-parks-entry.md)
 - [`advanceClock` did not do what its Javadoc said](fixed/library/advance-clock.md)
 - [A blocking request hash was not quarantined](fixed/library/alias-hash-not-quarantined.md)
@@ -286,6 +292,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [Partitions of two exports, and a truncated export of format 1, imported with exit code 0](fixed/operations/unverifiable-export-imports.md)
+- [An earlier release restored a newer export in part](fixed/operations/earlier-release-restores-part.md)
 - [After a restore and an import, a resent `collect` started a second collection](fixed/operations/export-omits-undone-collect.md)
 - [`fsck` missed a deleted interval object or manifest](fixed/operations/fsck-misses-gap-in-archive.md)
 - [The manual's query changed identifiers, or failed](fixed/operations/unpaid-query-infers-types.md)
@@ -484,6 +492,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: store
 
+- [MinIO without a proxy was accepted on loopback, and as a zonal bucket](fixed/store/minio-on-loopback.md)
 - [A stalled shard got a connection for every attempt](fixed/store/stalled-shard-gets-connection-storm.md)
 - [Deletions that could not succeed were retried forever](fixed/store/deletes-retried-forever.md)
 - [A large put that had landed was repeated without bound](fixed/store/early-rejection-of-large-put.md)

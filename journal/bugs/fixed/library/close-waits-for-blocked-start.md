@@ -6,10 +6,8 @@
 
 **Fix.** `close` first cancels that step, and `start` throws with `STOPPED`.
 
-**Not changed.** `close` still waits for a start that is joining, for at most the start timeout. That replica may hold keys, which a drain hands off.
-
 **Test.** `LifecycleTimeoutTest.closeEndsStartWhoseStoreDoesNotAnswer`.
 
 **A regression.** A tester of the fix, a model, found that up to 7 of 230 cancelled starts left their thread waiting forever for the peer port. That wait now has the 30 s timeout of the others; no project test covers it.
 
-**Open, with no attempt.** `drain` still waits for the start (`drainTimeoutCoversStartWhoseStoreDoesNotAnswer`, an expected failure).
+`drain` had [the same fault](drain-waits-for-start.md).

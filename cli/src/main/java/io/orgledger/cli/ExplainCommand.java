@@ -27,7 +27,7 @@ final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
-    String path = ReplicaApi.formatOrgPath(Identifiers.checkIdentifier("ORG", org)) + "/explain";
+    String path = ReplicaApi.formatOrgPath(Identifiers.checkOrg("ORG", org)) + "/explain";
     TextOutput.printDocument(
         spec.commandLine().getOut(), options.openApi().getJson(path), options.jsonRequested);
     return ExitCode.OK;

@@ -60,7 +60,7 @@ final class GetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Identifiers.checkIdentifier("ORG", org);
+    Identifiers.checkOrg("ORG", org);
     Query<Empty, Consumer<JsonWriter>> query =
         Query.of(
             "get",

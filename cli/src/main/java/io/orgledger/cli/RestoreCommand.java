@@ -92,7 +92,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PastPoint point = parsePoint();
-    orgs.forEach(org -> Identifiers.checkIdentifier("ORG", org));
+    orgs.forEach(org -> Identifiers.checkOrg("ORG", org));
     Flags.checkUsage(
         spec,
         isDryRun || adminToken != null,

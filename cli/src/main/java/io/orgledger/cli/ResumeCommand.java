@@ -66,8 +66,8 @@ final class ResumeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     Flags.checkUsage(spec, allRequested == orgs.isEmpty(), "give either ORG... or --all");
-    orgs.forEach(org -> Identifiers.checkIdentifier("ORG", org));
-    excludedOrgs.forEach(org -> Identifiers.checkIdentifier("--except", org));
+    orgs.forEach(org -> Identifiers.checkOrg("ORG", org));
+    excludedOrgs.forEach(org -> Identifiers.checkOrg("--except", org));
     Set<String> excluded = Set.copyOf(excludedOrgs);
     BulkWriter.Outcome outcome =
         isStoreSelected() ? resumeThroughPeers(excluded) : resumeThroughHttp(excluded);

@@ -21,6 +21,7 @@ import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Replica;
 import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.client.OrgledgerClient;
 import io.orgledger.ledger.Ledger;
@@ -35,11 +36,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -124,6 +128,34 @@ class TracingTest {
     assertThat(delivery.getParentSpanId()).isEqualTo(write.getSpanId());
     SpanData report = waitForSpan(waitForSpan(completionSpanId.join()).getParentSpanId());
     assertThat(report.getParentSpanId()).isEqualTo(delivery.getSpanId());
+  }
+
+  @Test
+  void tracesOnlyFirstWritesOfLargeBatch() throws Exception {
+    Replica replica =
+        cluster.addReplica(builder -> builder.addApplication(application).setOpenTelemetry(sdk));
+    List<Write<String>> writes =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> Write.of("key", RequestId.of("id" + index), command, ""))
+            .toList();
+    var pending = new CountDownLatch(writes.size());
+
+    callInSpan(
+            () -> {
+              replica.submitAll(
+                  writes,
+                  Duration.ofMinutes(1),
+                  Runnable::run,
+                  (index, result) -> pending.countDown());
+              return pending;
+            })
+        .await();
+
+    assertThat(
+            exporter.getFinishedSpanItems().stream()
+                .filter(span -> span.getName().equals("orgledger.write"))
+                .count())
+        .isEqualTo(100);
   }
 
   @Test

@@ -108,6 +108,7 @@ public final class OrgledgerClient implements AutoCloseable {
    */
   public <R> void submitAll(
       List<Write<R>> writes, Duration timeout, Executor executor, WriteListener<R> listener) {
+    Callbacks.checkExecutor("executor", executor);
     long deadlineNanos = computeDeadline(timeout);
     List<Call> newCalls = new ArrayList<>(writes.size());
     TraceParent traceParent = TraceParents.findCurrent();
@@ -118,7 +119,7 @@ public final class OrgledgerClient implements AutoCloseable {
           new Call(
               Messages.addTraceParent(
                   Messages.encodeSubmission(write, ThreadLocalRandom.current().nextLong()),
-                  traceParent),
+                  newCalls.size() < TraceParents.MAX_TRACED_WRITES_PER_CALL ? traceParent : null),
               deadlineNanos,
               executor,
               (index, response) ->
@@ -240,7 +241,7 @@ public final class OrgledgerClient implements AutoCloseable {
 
     /** Sets where futures complete. Default: a pool of daemon threads. */
     public Builder setCallbackExecutor(Executor callbackExecutor) {
-      this.callbackExecutor = callbackExecutor;
+      this.callbackExecutor = Callbacks.checkExecutor("callbackExecutor", callbackExecutor);
       return this;
     }
 

@@ -177,7 +177,8 @@ public interface Replica extends AutoCloseable {
    * cluster, all within {@code timeout} and ignoring interrupts. Handoffs and outbox attempts get
    * all but the last 2 seconds, or at least half. Keys that are left are recovered as after a
    * crash, without loss, and attempts that are left are due again at once. Call it on shutdown
-   * before {@link #close}, and not from a callback.
+   * before {@link #close}, and not from a callback. It cancels a concurrent {@link #start} that has
+   * not opened the store, or does not finish within {@code timeout}.
    */
   void drain(Duration timeout);
 

@@ -220,9 +220,28 @@ class CallbackFailureTest {
   }
 
   @Test
+  void refusesPoolThatDiscardsTasks() {
+    Replica replica = cluster.addReplica(builder -> builder.addCommand(ADD));
+    List<Write<Long>> writes = List.of(Write.of("acme", RequestId.random(), ADD, 1L));
+    for (var policy :
+        List.of(
+            new ThreadPoolExecutor.DiscardPolicy(), new ThreadPoolExecutor.DiscardOldestPolicy())) {
+      var pool = new ThreadPoolExecutor(1, 1, 0, SECONDS, new SynchronousQueue<>(), policy);
+
+      assertThatThrownBy(() -> replica.submitAll(writes, TIMEOUT, pool, (index, result) -> {}))
+          .hasMessageStartingWith("executor must not discard tasks");
+      assertThatThrownBy(() -> cluster.addReplica(builder -> builder.setCallbackExecutor(pool)))
+          .hasMessageStartingWith("callbackExecutor must not discard tasks");
+    }
+    assertThat(replica.submit(writes.get(0), TIMEOUT).join().status())
+        .isEqualTo(WriteResult.Status.SAVED);
+  }
+
+  @Test
   @ExpectedFailure(message = "thread of the listener")
   void discardedListenerRuns() throws Exception {
-    checkListenerThread(new ThreadPoolExecutor.DiscardPolicy(), pool -> pool);
+    checkListenerThread(
+        new ThreadPoolExecutor.DiscardPolicy(), Executors::unconfigurableExecutorService);
   }
 
   @Test

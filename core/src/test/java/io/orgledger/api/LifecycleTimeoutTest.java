@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.harness.ChildProcess;
-import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.embedded.EmbeddedReplica;
+import io.orgledger.internal.embedded.Environment;
+import io.orgledger.internal.embedded.InMemoryEnvironment;
+import io.orgledger.internal.loop.EventLoop;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,7 +89,6 @@ class LifecycleTimeoutTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the duration of the drain")
   void drainTimeoutCoversStartWhoseStoreDoesNotAnswer() throws Exception {
     try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         Replica replica = buildReplica(store, Duration.ofMinutes(1))) {
@@ -96,6 +103,44 @@ class LifecycleTimeoutTest {
 
         assertThat(drain.isAlive()).as("the duration of the drain exceeds 1 s").isFalse();
       }
+    }
+  }
+
+  @Test
+  void drainCancelsStartThatCannotJoin() throws Exception {
+    var loopRelease = new CompletableFuture<Void>();
+    var inMemory = new InMemoryEnvironment();
+    var environment =
+        new Environment() {
+          @Override
+          public EventLoop createLoop(Consumer<Throwable> onFatalError) {
+            return inMemory.createLoop(onFatalError);
+          }
+
+          @Override
+          public Adapters openAdapters(EventLoop loop, Metrics metrics, MemoryBudget memory) {
+            loop.execute(loopRelease::join);
+            return inMemory.openAdapters(loop, metrics, memory);
+          }
+        };
+    var settings = Replica.newBuilder().setStartTimeout(Duration.ofHours(1)).createSettings();
+    try (Replica replica = new EmbeddedReplica(settings, environment)) {
+      var start = new FutureTask<Void>(replica::start, null);
+      var starter = new Thread(start);
+      starter.start();
+      try {
+        while (starter.isAlive()
+            && !Arrays.toString(starter.getStackTrace()).contains("RunningReplica.start(")) {
+          Thread.sleep(1);
+        }
+
+        CompletableFuture.runAsync(() -> replica.drain(Duration.ofMillis(100))).get(30, SECONDS);
+      } finally {
+        loopRelease.complete(null);
+      }
+
+      assertThatThrownBy(start::get).hasMessageContaining("was closed during its start");
+      assertThat(replica.isReady()).isFalse();
     }
   }
 

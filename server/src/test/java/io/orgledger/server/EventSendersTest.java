@@ -89,7 +89,7 @@ class EventSendersTest {
       quoteCharacter = '`',
       value = {
         "'subject':'a','time':'NOW','data':{}             | quantity",
-        "'subject':'a','time':'NOW','data_base64':'e30='  | data must be a JSON object",
+        "'subject':'a','time':'NOW','data_base64':'W10='  | data must be a JSON object",
         "'subject':'a','data':{'quantity':1}              | time is required",
         "'time':'NOW','data':{'quantity':1}               | subject is required"
       })

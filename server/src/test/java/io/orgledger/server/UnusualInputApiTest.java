@@ -24,7 +24,6 @@ class UnusualInputApiTest {
   private final ApiClient api = FLEET.getClient(0);
 
   @Test
-  @ExpectedFailure(message = STATUS_CODE)
   void ignoresMemberEventsInFirstLine() {
     String first = "{'events':3," + formatEvent("1", "lines", "calls", 1, now).substring(1);
 
@@ -32,13 +31,11 @@ class UnusualInputApiTest {
   }
 
   @Test
-  @ExpectedFailure(message = STATUS_CODE)
   void ignoresExtensionAttributeOrgOfCloudEvent() {
     assertStatusCode(200, postCloudEvent("extension", "'org':'sales','data':{'quantity':1}"));
   }
 
   @Test
-  @ExpectedFailure(message = STATUS_CODE)
   void decodesJsonInDataBase64() {
     String data = Base64.getEncoder().encodeToString("{\"quantity\":1}".getBytes(UTF_8));
 
@@ -49,7 +46,6 @@ class UnusualInputApiTest {
   }
 
   @Test
-  @ExpectedFailure(message = STATUS_CODE)
   void acceptsBinaryCloudEventWhoseSourceHasEscapedSpace() {
     assertStatusCode(
         200,
@@ -74,7 +70,6 @@ class UnusualInputApiTest {
   }
 
   @Test
-  @ExpectedFailure(message = STATUS_CODE)
   void rejectsReadOfReservedKey() {
     String path = "/v1/orgs/" + encodeSegment("\0orgledger/due/00") + "/usage";
 

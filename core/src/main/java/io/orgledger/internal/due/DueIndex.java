@@ -1,5 +1,6 @@
 package io.orgledger.internal.due;
 
+import io.orgledger.api.Limits;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.proto.DueEntry;
 import io.orgledger.internal.proto.IdleMark;
@@ -16,7 +17,7 @@ public final class DueIndex {
   /** With 100 million entries, a partition has about 20 MB, and a tree of one level. */
   private static final int PARTITION_COUNT = 256;
 
-  private static final String KEY_PREFIX = "\0orgledger/due/";
+  private static final String KEY_PREFIX = Limits.RESERVED_KEY_PREFIX;
   private static final HexFormat HEX = HexFormat.of();
   private static final int NUMBER_DIGITS = 16;
 

@@ -20,7 +20,10 @@ final class CallbackExecutor implements NonBlockingExecutor {
 
   CallbackExecutor(@Nullable Executor configured, CallbackDispatcher dispatcher) {
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
-    small = configured != null ? dispatcher.wrapExecutor(configured) : Callbacks.createPool();
+    small =
+        configured != null
+            ? dispatcher.wrapExecutor(Callbacks.checkExecutor("callbackExecutor", configured))
+            : Callbacks.createPool();
     medium = configured != null ? small : Callbacks.createPool(threadCount);
     large = configured != null ? small : Callbacks.createPool(threadCount);
   }

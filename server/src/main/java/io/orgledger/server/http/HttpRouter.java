@@ -176,7 +176,11 @@ public final class HttpRouter {
       if (template[index].startsWith("{")) {
         String name = template[index].substring(1, template[index].length() - 1);
         String value = PercentEncoding.decodePathSegment(name, segments[index]);
-        parameters.put(name, Identifiers.checkIdentifier(name, value));
+        parameters.put(
+            name,
+            name.equals("org")
+                ? Identifiers.checkOrg(name, value)
+                : Identifiers.checkIdentifier(name, value));
       }
     }
     return parameters;

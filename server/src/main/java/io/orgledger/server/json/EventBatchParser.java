@@ -2,7 +2,6 @@ package io.orgledger.server.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import io.orgledger.json.JsonParsers;
 import io.orgledger.json.JsonSyntax;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.server.http.Problem;
@@ -24,9 +23,6 @@ public final class EventBatchParser {
   /** Log shippers fill 2 MB by default, and discard a batch that is refused as too large. */
   private static final int MAX_SEQUENCE_EVENT_COUNT = 25_000;
 
-  // Numbers are read as text, so that a long one rejects only its own event.
-  private static final JsonParsers PARSERS = new JsonParsers(Integer.MAX_VALUE);
-
   private static final List<String> HEADER_ATTRIBUTES =
       List.of("specversion", "id", "source", "subject", "type", "time");
 
@@ -40,13 +36,16 @@ public final class EventBatchParser {
   private final List<ParsedEvent> events = new ArrayList<>();
   private boolean hasEnvelope;
 
+  /** The length of the first object's {@code events} array, which may exceed the limit. */
+  private int envelopeEventCount;
+
   private EventBatchParser(JsonParser parser, EventParser eventParser) {
     this.parser = parser;
     this.eventParser = eventParser;
   }
 
   public static ParsedBatch parseBatch(byte[] body) {
-    try (JsonParser parser = PARSERS.createParser(body);
+    try (JsonParser parser = EventParser.PARSERS.createParser(body);
         var eventParser = new EventParser(parser)) {
       return new EventBatchParser(parser, eventParser).parseBody();
     } catch (IOException e) {
@@ -57,7 +56,7 @@ public final class EventBatchParser {
   /** Parses a CloudEvent in the binary mode, whose body is its data. */
   public static ParsedBatch parseBinaryCloudEvent(
       byte[] body, Function<String, @Nullable String> findAttribute) {
-    try (JsonParser parser = PARSERS.createParser(body);
+    try (JsonParser parser = EventParser.PARSERS.createParser(body);
         var event = new EventParser(parser)) {
       HEADER_ATTRIBUTES.forEach(name -> event.setAttribute(name, findAttribute.apply(name)));
       if (parser.nextToken() != null) {
@@ -91,30 +90,40 @@ public final class EventBatchParser {
       if (token == JsonToken.START_ARRAY) {
         parseArray();
       } else {
-        parseEvent();
+        parseEvent(eventParser);
       }
     }
     return new ParsedBatch(events, hasEnvelope);
   }
 
-  /** Parses an envelope if the object has the member {@code events}, and otherwise an event. */
+  /**
+   * Parses an envelope if the object has the member {@code events} and does not identify an event.
+   * Only the object's end shows that, so no error of an envelope is thrown earlier.
+   */
   private void parseFirstObject() throws IOException {
     String otherName = null;
+    int memberCount = 0;
+    boolean hasArray = false;
     for (String name; (name = parser.nextFieldName()) != null; ) {
       JsonToken token = parser.nextToken();
       if (!name.equals("events")) {
         otherName = token == JsonToken.VALUE_NULL ? otherName : name;
         eventParser.readMember(name);
-      } else if (token == JsonToken.START_ARRAY && !hasEnvelope) {
-        hasEnvelope = true;
-        eventParser.clearMembers();
-        parseArray();
+      } else if (++memberCount == 1 && token == JsonToken.START_ARRAY) {
+        hasArray = true;
+        parseEnvelopeArray();
       } else {
-        throw new InvalidInputException(ENVELOPE_SHAPE + ", with one events array");
+        parser.skipChildren();
       }
     }
+    hasEnvelope = memberCount > 0 && !eventParser.identifiesEvent();
     if (!hasEnvelope) {
+      events.clear();
       events.add(eventParser.finishEvent());
+    } else if (memberCount > 1 || !hasArray) {
+      throw new InvalidInputException(ENVELOPE_SHAPE + ", with one events array");
+    } else if (envelopeEventCount > MAX_ENVELOPE_EVENT_COUNT) {
+      throw createCountError(MAX_ENVELOPE_EVENT_COUNT);
     } else if (otherName != null) {
       throw new InvalidInputException(
           ENVELOPE_SHAPE
@@ -123,19 +132,34 @@ public final class EventBatchParser {
     }
   }
 
-  private void parseArray() throws IOException {
-    while (parser.nextToken() != JsonToken.END_ARRAY) {
-      parseEvent();
+  private void parseEnvelopeArray() throws IOException {
+    try (var elementParser = new EventParser(parser)) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        if (++envelopeEventCount > MAX_ENVELOPE_EVENT_COUNT) {
+          parser.skipChildren();
+        } else {
+          parseEvent(elementParser);
+        }
+      }
     }
   }
 
-  private void parseEvent() throws IOException {
-    int maxCount = hasEnvelope ? MAX_ENVELOPE_EVENT_COUNT : MAX_SEQUENCE_EVENT_COUNT;
-    if (events.size() == maxCount) {
-      throw new Problem(
-          413,
-          "limit_exceeded",
-          "a request may have at most " + maxCount + " events; none was applied");
+  private void parseArray() throws IOException {
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      parseEvent(eventParser);
+    }
+  }
+
+  private static Problem createCountError(int maxCount) {
+    return new Problem(
+        413,
+        "limit_exceeded",
+        "a request may have at most " + maxCount + " events; none was applied");
+  }
+
+  private void parseEvent(EventParser memberParser) throws IOException {
+    if (events.size() == MAX_SEQUENCE_EVENT_COUNT) {
+      throw createCountError(MAX_SEQUENCE_EVENT_COUNT);
     }
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
@@ -144,8 +168,8 @@ public final class EventBatchParser {
     }
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
-      eventParser.readMember(name);
+      memberParser.readMember(name);
     }
-    events.add(eventParser.finishEvent());
+    events.add(memberParser.finishEvent());
   }
 }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.orgledger.api.RejectedException;
 import io.orgledger.json.ContentHash;
 import io.orgledger.json.JsonFields;
+import io.orgledger.json.JsonParsers;
+import io.orgledger.json.JsonSyntax;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
@@ -16,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -42,10 +45,14 @@ final class EventParser implements Closeable {
     SUBJECT,
     TYPE,
     TIME,
-    DATA;
+    DATA,
+    DATA_BASE64;
 
     final String jsonName = name().toLowerCase(Locale.ROOT);
   }
+
+  // Numbers are read as text, so that a long one rejects only its own event.
+  static final JsonParsers PARSERS = new JsonParsers(Integer.MAX_VALUE);
 
   private static final Map<String, Member> MEMBERS_BY_NAME = new HashMap<>();
 
@@ -114,13 +121,30 @@ final class EventParser implements Closeable {
 
   /** Sets a CloudEvent's attribute from a header. */
   void setAttribute(String name, @Nullable String value) {
-    texts[Objects.requireNonNull(MEMBERS_BY_NAME.get(name)).ordinal()] = value;
+    Member member = Objects.requireNonNull(MEMBERS_BY_NAME.get(name));
+    // No source has a space, so one results from a %20 that the sender has not encoded again.
+    texts[member.ordinal()] =
+        member == Member.SOURCE && value != null ? value.replace(" ", "%20") : value;
+  }
+
+  /** Returns whether the members so far have an id and an organization, in either form. */
+  boolean identifiesEvent() {
+    return hasText(Member.ID) && (hasText(Member.ORG) || hasText(Member.SPECVERSION));
+  }
+
+  /** Each form's members are unknown members, or extension attributes, of the other form. */
+  private boolean isCloudEvent() {
+    if (!hasText(Member.SPECVERSION) || !hasText(Member.ORG)) {
+      return hasText(Member.SPECVERSION);
+    }
+    boolean isLedgerEventComplete =
+        hasText(Member.METER) && hasText(Member.QUANTITY) && hasText(Member.TIMESTAMP);
+    return !isLedgerEventComplete && hasText(Member.SOURCE) && hasText(Member.SUBJECT);
   }
 
   /** Returns the event of the members so far, and starts the next one. */
   ParsedEvent finishEvent() {
-    // An event with an org has the ledger's form, in which specversion is an unknown member.
-    boolean isCloudEvent = findText(Member.SPECVERSION) != null && findText(Member.ORG) == null;
+    boolean isCloudEvent = isCloudEvent();
     try {
       return isCloudEvent ? createCloudEvent() : createLedgerEvent();
     } catch (RejectedException e) {
@@ -133,7 +157,7 @@ final class EventParser implements Closeable {
     }
   }
 
-  void clearMembers() {
+  private void clearMembers() {
     Arrays.fill(texts, null);
     Arrays.fill(errors, null);
     Arrays.fill(hashes, 0);
@@ -144,7 +168,7 @@ final class EventParser implements Closeable {
     String properties = getOptionalText(Member.PROPERTIES);
     return new ValidEvent(
         getIdentifier(Member.ID),
-        getIdentifier(Member.ORG),
+        getOrg(Member.ORG),
         new UsageEvent(
             getText(Member.METER),
             Decimals.parseDecimal("quantity", getText(Member.QUANTITY)),
@@ -163,12 +187,17 @@ final class EventParser implements Closeable {
       throw new InvalidInputException("source", "be a URI reference", source);
     }
     String data = getOptionalText(Member.DATA);
+    String encodedData =
+        data == null || data.isEmpty() ? getOptionalText(Member.DATA_BASE64) : null;
+    if (encodedData != null) {
+      data = decodeData(encodedData);
+    }
     if (data == null || !data.startsWith("{")) {
       throw new InvalidInputException("data must be a JSON object with a quantity");
     }
     return new ValidEvent(
         Identifiers.checkIdentifier("source and id", source + " " + getIdentifier(Member.ID)),
-        getIdentifier(Member.SUBJECT),
+        getOrg(Member.SUBJECT),
         new UsageEvent(
             getIdentifier(Member.TYPE),
             JsonFields.parseObject(data.getBytes(StandardCharsets.UTF_8)).parseDecimal("quantity"),
@@ -177,8 +206,40 @@ final class EventParser implements Closeable {
             data));
   }
 
+  /** Returns the text and sets the hash that the member {@code data} would have. */
+  private @Nullable String decodeData(String encodedData) {
+    byte[] json;
+    try {
+      json = Base64.getDecoder().decode(encodedData);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidInputException("data_base64", "be base64", encodedData);
+    }
+    try (JsonParser dataParser = PARSERS.createParser(json);
+        var decoded = new EventParser(dataParser)) {
+      if (dataParser.nextToken() != null) {
+        decoded.readMember(Member.DATA.jsonName);
+      }
+      if (dataParser.nextToken() != null) {
+        throw new InvalidInputException("data_base64 must encode one JSON object");
+      }
+      hashes[Member.DATA.ordinal()] = decoded.getHash(Member.DATA);
+      return decoded.getOptionalText(Member.DATA);
+    } catch (IOException e) {
+      throw new InvalidInputException(
+          "data_base64 must encode a JSON object: " + JsonSyntax.toInputError(e).getMessage());
+    }
+  }
+
+  private boolean hasText(Member member) {
+    return findText(member) != null;
+  }
+
   private String getIdentifier(Member member) {
     return Identifiers.checkIdentifier(member.jsonName, getText(member));
+  }
+
+  private String getOrg(Member member) {
+    return Identifiers.checkOrg(member.jsonName, getText(member));
   }
 
   private String getText(Member member) {

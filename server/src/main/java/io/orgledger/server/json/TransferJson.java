@@ -5,6 +5,7 @@ import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.proto.Transfer;
 import io.orgledger.ledger.proto.TransferRequest;
+import io.orgledger.ledger.value.Identifiers;
 
 /** Transfers between organizations. */
 public final class TransferJson {
@@ -17,12 +18,12 @@ public final class TransferJson {
     body.allowOnly("from", "to", "amount");
     JsonFields from = body.getObject("from").allowOnly("org", "name", "min");
     JsonFields to = body.getObject("to").allowOnly("org", "name");
-    String fromOrg = from.getIdentifier("org");
+    String fromOrg = Identifiers.checkOrg("from.org", from.getText("org"));
     TransferRequest request =
         TransferRequest.newBuilder()
             .setFromName(from.getIdentifier("name"))
             .setMin(from.has("min") ? from.getDecimal("min") : "0")
-            .setToOrg(to.getIdentifier("org"))
+            .setToOrg(Identifiers.checkOrg("to.org", to.getText("org")))
             .setToName(to.getIdentifier("name"))
             .setAmount(body.getDecimal("amount"))
             .build();
