@@ -10,4 +10,4 @@ Found by an independent tester, a model, on real processes.
 
 **Rejected.** The same wait for every write would also close the feed's gap for other writes. Each zonal handoff would then take a regional put longer, and a replica with three checkpoints a second would put several times as many roots. Not built; `putsNoHeadBeforeRootHasItsChangeRecords` is an expected failure.
 
-**Tests.** `ZonalTransferLossScenarioTest.putsNoHeadWithErasureBeforeRootHasIt`. The simulator checks each head of every seed.
+**Tests.** `ZonalTransferLossScenarioTest.checkpointsErasureOnlyOnceRootHasIt` and `handsOffErasureOnlyOnceRootHasIt`. The simulator checks each head of every seed.

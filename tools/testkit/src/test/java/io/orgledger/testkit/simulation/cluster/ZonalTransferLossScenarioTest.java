@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An accepted loss drops the writes that only zonal buckets have, so no other log may depend on
@@ -157,10 +155,18 @@ class ZonalTransferLossScenarioTest {
                 && !senderHolder.getProcess().isAlive());
   }
 
+  @Test
+  void checkpointsErasureOnlyOnceRootHasIt() {
+    eraseWithSlowRoots(/* drainsHolder= */ false);
+  }
+
+  @Test
+  void handsOffErasureOnlyOnceRootHasIt() {
+    eraseWithSlowRoots(/* drainsHolder= */ true);
+  }
+
   /** The erasure check reads each head. Slow roots let its put overtake the erasure's root. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void putsNoHeadWithErasureBeforeRootHasIt(boolean drainsHolder) {
+  private void eraseWithSlowRoots(boolean drainsHolder) {
     String rootName = ObjectNames.getRootName(senderHolder.getLogId());
     scenario.store.addRule(
         request -> request.name().equals(rootName), StoreFault.NONE, Duration.ofMillis(400));
