@@ -10,8 +10,21 @@ Each open loss, wrong answer or leak is in this table. The other files of this d
 | [A deleted last segment](deleted-segment.md) | A deleted object and one that was never put | Each deletion before a stored batch is reported |
 | [A voided invoice is charged](void-of-unanswered-invoice.md) | A lost attempt and a delayed one | The `void` is refused without a confirmation |
 | [MinIO undoes a put](timed-out-put-rolls-back-minio.md), or a bucket is rolled back | An undone put and one that was never sent | Off loopback, that MinIO is refused. On loopback it is not, which is a choice |
-| [A webhook job's run repeats under another id after a restore](../fixed/ledger/undone-schedule-loses-periods.md) | An edit of the source before and after that run | An invoice job's run fails instead |
+| A key whose head and creation marker are deleted looks new | That bucket and one in which the key never existed | The deletion of either one is reported from feature level 3 on |
+| A replaced primary that cannot reach its standby saves writes that are lost | A promoted standby and a failed one | It starts no collection, and exits once it reaches the standby |
+| At feature level 2, a first submission gets `duplicate` | Its own earlier attempt and another caller's, since an id record in the format of 0.2.0 has no tag | The write is applied once. It ends with level 3 |
+| [Data of 0.1.0](../../../docs/upgrading.md#limits-of-old-data) gives another webhook id, body or run date | The histories that 0.1.0 stored as the same bytes | Each case is listed with its remedy |
+| [A new organization's job needs a confirmation](../fixed/ledger/paused-edit-fails-job-after-old-import.md) after an import | Its first job writes and the repeated ones of an organization that the export lacks | Only if its first job is created, becomes due and is edited in one pause |
 | A peer key outlives its credentials, below | Valid and revoked credentials | Until the rotation |
+
+These designs would narrow a limit. They were compared on paper, and none was built.
+
+| Limit | Design | Why not |
+| --- | --- | --- |
+| A replaced primary saves writes | A lease in the standby's `cluster` | An outage of the standby's region would stop the primary. As an option, it is a new feature |
+| A deleted last segment | Peers gossip the saved positions, and the sealer compares them | Gossip follows the answer, so the last writes stay uncovered, and all of them after a kill of the whole fleet |
+| A lossy promotion keeps an effect without its cause | Clients and HTTP pass the causal time | It needs a new header and client API, which each handler's other process must forward |
+| The new organization's confirmation | End the rule some days after the import | A later repetition would charge twice, where the present cost is one request |
 
 **A store that breaks its contract, or objects that are changed from outside.** The bucket is the only durable state, and its conditional put the only arbiter. After a consistent rollback and a restart,
 the replicas read exactly what they would have read had the later writes never happened, so no protocol can tell the two apart. A store that accepts two puts for one ETag, or serves a stale root,

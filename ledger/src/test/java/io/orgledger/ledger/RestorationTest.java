@@ -521,6 +521,29 @@ class RestorationTest {
     assertThat(runCommand(Invoices.CREATE, first).getTotal()).isEqualTo(1000);
   }
 
+  @Test
+  void replacementOfKeptInvoiceBillsResentEventOnce() {
+    collectionResult = CollectionResult.COLLECTION_RESULT_DECLINED;
+    long version =
+        submitWrite(Usage.newWrite(ORG, "disk", UsageEvent.of("disk", 7, day))).version();
+    sendEvent("e1", 1000);
+    runCommand(
+        Invoices.CREATE,
+        createRequest("disk", false)
+            .setUnitPrices(0, UnitPrice.newBuilder().setMeter("disk").setPrice("1"))
+            .build());
+    runCommand(Invoices.CREATE, createRequest("declined", true).build());
+    waitUntil(() -> listInvoices().get(0).getStatus() == Invoice.Status.STATUS_OPEN);
+    restoreVersion(version);
+    sendEvent("e1", 1000);
+
+    runCommand(Invoices.VOID, "declined");
+
+    assertThat(runCommand(Invoices.CREATE, createRequest("replacement", false).build()).getTotal())
+        .isEqualTo(1000);
+    assertThat(listEventIds("replacement")).containsExactly("e1");
+  }
+
   /** The kept invoice has billed the job's run, but not the meter {@code disk}. */
   @Test
   void earlierPeriodHasOnlyRepeatedUsageThatKeptInvoiceLacks() {

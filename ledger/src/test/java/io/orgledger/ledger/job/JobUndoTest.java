@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.RejectedException;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.value.Rejections;
 import java.time.Duration;
@@ -200,6 +201,18 @@ class JobUndoTest {
     putSchedules(edited, "0 0 1 1 *@UTC");
 
     assertThatThrownBy(() -> edited.fireUntil(1)).hasMessageContaining("may have billed it");
+  }
+
+  @Test
+  @ExpectedFailure(message = "may have billed it")
+  void runsFirstJobThatIsCreatedAndEditedInOnePauseLongAfterAnImport() {
+    JobState edited = state.exportState();
+    edited.lossyRestoreTime = edited.time.minus(Duration.ofDays(365));
+    edited.putOneTimeJob(edited.time.plus(Duration.ofHours(1)));
+
+    editDueJobInPause(edited).fireUntil(1);
+
+    assertThat(edited.listInvoices()).hasSize(1);
   }
 
   @Test
