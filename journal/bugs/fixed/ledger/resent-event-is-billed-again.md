@@ -9,7 +9,7 @@ Found by an independent tester, a model, on real processes.
 Its periods also had no meters, so the tester broke it with a removed invoice of another meter. Such an invoice also moved the negative sum past the end of the kept one's period, whose replacement after a void then billed all its events twice.
 
 **Fix.** For each meter, the restore records which events each invoice took, and the time of its negative sum. Every resent event of a kept line is added to that sum, so no invoice takes one without the other.
-That includes the repeated runs of `event` jobs. An event of a meter that the invoice did not price stays in its slot.
+That includes the repeated runs of `event` jobs. An event of a meter that the invoice did not price stays in its slot, and a removed invoice that lists a meter as unpriced does not move its sum.
 
 To refuse an invoice that ends within a negative sum, or that leaves `unbilled` negative, was rejected on paper: the correct repetition of a removed invoice does both.
 

@@ -150,7 +150,10 @@ public final class CollectedInvoices {
                 false,
                 () ->
                     usage.reserveLines(
-                        invoice.getNumber(), lines, invoice.getUsageBeforeMillis())));
+                        invoice.getNumber(),
+                        lines,
+                        invoice.getUsageBeforeMillis(),
+                        invoice.getUnpricedMetersList())));
       }
     }
     for (Invoice invoice : earlierRemoved) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Bills the lines of the invoices that a restore keeps, in the restored state. It takes the lines
@@ -32,12 +33,10 @@ public final class RestoredUsage {
   /** The sums that end up unbilled. No later line may take them, so they are stored last. */
   private final Map<String, List<UsageSum>> unbilledSumsByMeter = new LinkedHashMap<>();
 
-  /** The latest end of a removed invoice's period. Its repetition must take no difference. */
-  private long removedBeforeMillis = Long.MIN_VALUE;
-
   private final Map<Long, Reservation> reservationsByNumber = new HashMap<>();
 
-  private record Reservation(Map<String, UsageSum> lines, long beforeMillis) {}
+  private record Reservation(
+      Map<String, UsageSum> lines, long beforeMillis, Set<String> unpricedMeters) {}
 
   public RestoredUsage(Transaction transaction) {
     this.transaction = transaction;
@@ -46,8 +45,9 @@ public final class RestoredUsage {
   }
 
   /** Leaves the usage on the {@code lines} of the removed invoice {@code number} unbilled. */
-  public void reserveLines(long number, Map<String, UsageSum> lines, long beforeMillis) {
-    var reservation = new Reservation(lines, beforeMillis);
+  public void reserveLines(
+      long number, Map<String, UsageSum> lines, long beforeMillis, List<String> unpricedMeters) {
+    var reservation = new Reservation(lines, beforeMillis, Set.copyOf(unpricedMeters));
     reservationsByNumber.put(number, reservation);
     applyReservation(reservation);
     lines.forEach(
@@ -58,12 +58,10 @@ public final class RestoredUsage {
   public void releaseLines(long number) {
     reservationsByNumber.remove(number);
     reservedMillisByMeter.clear();
-    removedBeforeMillis = Long.MIN_VALUE;
     reservationsByNumber.values().forEach(this::applyReservation);
   }
 
   private void applyReservation(Reservation reservation) {
-    removedBeforeMillis = Math.max(removedBeforeMillis, reservation.beforeMillis);
     reservation.lines.forEach(
         (meter, line) -> reservedMillisByMeter.merge(meter, line.latestMillis() + 1, Math::max));
   }
@@ -91,7 +89,7 @@ public final class RestoredUsage {
           for (UsageSum sum : takeVoidedSums(meter, line)) {
             difference = difference.add(sum.quantity());
           }
-          long differenceMillis = Math.max(line.latestMillis(), removedBeforeMillis);
+          long differenceMillis = Math.max(line.latestMillis(), findRemovedPeriodEnd(meter));
           if (difference.signum() != 0) {
             getSums(unbilledSumsByMeter, meter)
                 .add(new UsageSum(difference, line.fromMillis(), differenceMillis));
@@ -105,6 +103,15 @@ public final class RestoredUsage {
                   .build());
         });
     return moves;
+  }
+
+  /** The repetition of a removed invoice that may price {@code meter} must take no difference. */
+  private long findRemovedPeriodEnd(String meter) {
+    return reservationsByNumber.values().stream()
+        .filter(reservation -> !reservation.unpricedMeters.contains(meter))
+        .mapToLong(Reservation::beforeMillis)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** Stores what remains unbilled. Call it once, after the last lines. */
