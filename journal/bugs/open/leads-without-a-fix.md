@@ -26,6 +26,10 @@ All of that client's writes were saved, and its latency was normal 2 s after the
 
 ## By reading
 
+**A reserved round during the rise of the level could give a wrong `as_of`.** That needs a key without a causal time. A round is reserved only after a head of level 3, whose put has given the key such a time.
+
+**A standby that is behind the retention could fail `promote` after the fence.** It fails before it (`VerifiedPromotionScenarioTest.refusesStandbyBehindRetentionBeforeFence`).
+
 **A closed log's queued upload is sent after a rejoin.** It can be, since a queue does not know its requests' lifetimes. The store cannot tell it from a put that a pause or the network delays,
 which [rule 20](../../decisions/commit/late-put-after-erasure.md) covers (`ErasureScenarioTest.rejectsPutOfPausedHolderAfterCompletion`).
 

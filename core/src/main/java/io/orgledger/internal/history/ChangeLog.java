@@ -120,7 +120,8 @@ public final class ChangeLog {
             new Uploader(store, confirmation),
             new PooledReservation(account),
             maxPendingBytes,
-            this::logRecord);
+            this::logRecord,
+            this::getPendingBytes);
     recordCount = metrics.getCounter("history_records_total");
     metrics.setGauge(
         "history_unarchived_bytes", () -> getPendingBytes() + largeRecords.getHeapBytes());

@@ -307,6 +307,7 @@ public final class InboxWindow {
                           update,
                           settings,
                           /* maxTime= */ Long.MAX_VALUE,
+                          /* maySplit= */ false,
                           () -> update.commit(unused -> onApplied.run()));
                     }));
   }

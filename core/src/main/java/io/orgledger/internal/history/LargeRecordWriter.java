@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.base.Scheduler;
@@ -13,26 +14,46 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores each large change record as its own object, so that commits and the archive carry only a
  * reference. Until then its write and the key's later ones are in no commit or run (safety rule
  * 45), so no other key waits for that object.
+ *
+ * <p>The log cannot close the time of such a write, and all erasures wait for that. So a record
+ * whose puts keep failing is logged whole, unless it is too large for a root and for the readers.
  */
 final class LargeRecordWriter {
   /** The record, and at most as much for its compression. */
   private static final int COPY_COUNT = 2;
+
+  /** The heap that a reader reserves for each source covers a quarter of this. */
+  private static final int MAX_LOGGED_RECORD_BYTES = 1 << 20;
+
+  /** A record is logged whole after this time, and this many attempts. An upload needs two. */
+  private static final long UPLOAD_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private static final int MIN_ATTEMPT_COUNT = 4;
+  private static final long POLL_NANOS = SECONDS.toNanos(1);
 
   private final Scheduler scheduler;
   private final Uploader uploader;
   private final PooledReservation memory;
   private final long limitBytes;
   private final RecordLog log;
+
+  /** Returns the heap of the records in {@link #log} that are not archived. */
+  private final LongSupplier loggedBytes;
+
   private final Map<LoggedRound, WriteQueue> queuesByRound = new LinkedHashMap<>();
 
   /** The heap of the small records in all queues. */
   private long smallBytes;
+
+  private boolean isPolling;
 
   /** Adds a packed record to the next commit. */
   interface RecordLog {
@@ -42,7 +63,13 @@ final class LargeRecordWriter {
 
   private static final class WaitingWrite {
     /** A small record, or the reference to a large one. */
-    final WireBuffer record;
+    WireBuffer record;
+
+    /** The large record, if it may replace its reference. */
+    @Nullable WireBuffer wholeRecord;
+
+    long uploadStartNanos;
+    int attemptCount;
 
     final long heapBytes;
     final boolean isLarge;
@@ -68,8 +95,13 @@ final class LargeRecordWriter {
   /** The writes of one round, from the first whose large record is not stored. */
   private static final class WriteQueue {
     final Queue<WaitingWrite> writes = new ArrayDeque<>();
+    final Runnable onLoggable;
     long smallBytes;
     long largeBytes;
+
+    WriteQueue(Runnable onLoggable) {
+      this.onLoggable = onLoggable;
+    }
   }
 
   LargeRecordWriter(
@@ -77,12 +109,14 @@ final class LargeRecordWriter {
       Uploader uploader,
       PooledReservation memory,
       long limitBytes,
-      RecordLog log) {
+      RecordLog log,
+      LongSupplier loggedBytes) {
     this.scheduler = scheduler;
     this.uploader = uploader;
     this.memory = memory;
     this.limitBytes = limitBytes;
     this.log = log;
+    this.loggedBytes = loggedBytes;
   }
 
   long getHeapBytes() {
@@ -135,7 +169,7 @@ final class LargeRecordWriter {
       @Nullable LoggedWrites precedingWrites,
       Runnable onSaved,
       Runnable onLoggable) {
-    WriteQueue queue = queuesByRound.computeIfAbsent(round, unused -> new WriteQueue());
+    WriteQueue queue = queuesByRound.computeIfAbsent(round, unused -> new WriteQueue(onLoggable));
     WaitingWrite write =
         precedingWrites == null
             ? new WaitingWrite(record, record.getArray().length, null, onSaved)
@@ -149,18 +183,48 @@ final class LargeRecordWriter {
     memory.addBytes(write.heapBytes);
     countBytes(queue, write, 1);
     if (precedingWrites != null) {
-      uploadRecord(
-          round,
-          record,
-          () -> {
-            write.precedingWrites = null;
-            if (queue.writes.element().equals(write)) {
-              logRecords(round, queue);
-              onLoggable.run();
-            }
-          });
+      write.wholeRecord = record.getLength() <= MAX_LOGGED_RECORD_BYTES ? record : null;
+      write.uploadStartNanos = scheduler.getNanos();
+      uploadRecord(round, record, write, () -> endWait(round, queue, write));
+      schedulePoll();
     }
     return () -> write.onSaved.run();
+  }
+
+  private void endWait(LoggedRound round, WriteQueue queue, WaitingWrite write) {
+    write.precedingWrites = null;
+    write.wholeRecord = null;
+    if (write.equals(queue.writes.peek())) {
+      logRecords(round, queue);
+      queue.onLoggable.run();
+    }
+  }
+
+  private void schedulePoll() {
+    if (!isPolling && !queuesByRound.isEmpty()) {
+      isPolling = true;
+      scheduler.schedule(
+          POLL_NANOS,
+          () -> {
+            isPolling = false;
+            new LinkedHashMap<>(queuesByRound).forEach(this::logFailingRecords);
+            schedulePoll();
+          });
+    }
+  }
+
+  /** Every root has those records until they are archived, so they get an eighth of the limit. */
+  private void logFailingRecords(LoggedRound round, WriteQueue queue) {
+    WaitingWrite write = queue.writes.peek();
+    while (write != null
+        && write.wholeRecord != null
+        && write.attemptCount >= MIN_ATTEMPT_COUNT
+        && scheduler.getNanos() - write.uploadStartNanos >= UPLOAD_TIMEOUT_NANOS
+        && loggedBytes.getAsLong() + write.wholeRecord.getLength() <= limitBytes / 8) {
+      write.record = write.wholeRecord;
+      endWait(round, queue, write);
+      write = queue.writes.peek();
+    }
   }
 
   private void countBytes(WriteQueue queue, WaitingWrite write, int sign) {
@@ -189,7 +253,8 @@ final class LargeRecordWriter {
     return reference;
   }
 
-  private void uploadRecord(LoggedRound round, WireBuffer record, Runnable onStored) {
+  private void uploadRecord(
+      LoggedRound round, WireBuffer record, WaitingWrite write, Runnable onEnded) {
     String name =
         HistoryNames.getLargeRecordName(
             ChangeRecord.newBuilder()
@@ -198,10 +263,15 @@ final class LargeRecordWriter {
                 .setVersion(PackedChanges.getVersion(record.getArray(), 0))
                 .setTime(PackedChanges.getTime(record.getArray(), 0))
                 .build());
+    BooleanSupplier isAbandoned =
+        () -> {
+          write.attemptCount++;
+          return write.precedingWrites == null;
+        };
     // The end of the log cancels the upload without a callback.
     scheduler.computeAsync(
         () -> ChangeBlocks.encodeBlock(record),
-        body -> uploader.uploadObject(name, body, () -> false, isStored -> onStored.run()));
+        body -> uploader.uploadObject(name, body, isAbandoned, isStored -> onEnded.run()));
   }
 
   /** Logs the records before the next large one that is not stored. */

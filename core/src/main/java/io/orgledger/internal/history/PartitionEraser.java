@@ -26,6 +26,9 @@ final class PartitionEraser {
   /** The files that are rewritten at a time fill a step: inputs, open blocks, and outputs. */
   private static final int HEAP_BYTES_PER_STEP_BYTE = 3;
 
+  /** An update starts no further run once it has read this many steps. */
+  private static final int MAX_STEP_COUNT = 16;
+
   private final ManifestUpdate update;
   private final ArchiveTask task;
   private final HistorySettings settings;
@@ -40,6 +43,12 @@ final class PartitionEraser {
   private final Map<ByteString, Long> keptVersionsByKey = new HashMap<>();
 
   private long minDroppedTime = Long.MAX_VALUE;
+  private long remainingBytes = Long.MAX_VALUE;
+
+  /** The end of the last run that this update or an earlier one rewrites. */
+  private long finishedTime;
+
+  private boolean hasSkippedRun;
 
   private PartitionEraser(ManifestUpdate update, HistorySettings settings) {
     this.update = update;
@@ -47,21 +56,55 @@ final class PartitionEraser {
     task = update.task;
   }
 
-  /** Applies the erasures up to {@code maxTime}. */
+  /**
+   * Applies the erasures up to {@code maxTime}, or continues those of the previous update. If
+   * {@code maySplit}, a long rewrite ends early, and no merge may run until {@code erasure_step} is
+   * unset.
+   */
   static void applyErasures(
-      ManifestUpdate update, HistorySettings settings, long maxTime, Runnable onApplied) {
+      ManifestUpdate update,
+      HistorySettings settings,
+      long maxTime,
+      boolean maySplit,
+      Runnable onApplied) {
     var eraser = new PartitionEraser(update, settings);
-    update.next.clearPendingErasures();
-    for (ChangeRecord erasure : update.base.manifest().getPendingErasuresList()) {
-      if (erasure.getTime() > maxTime) {
+    HistoryManifest base = update.base.manifest();
+    long batchTime =
+        base.hasErasureStep()
+            ? base.getErasureStep().getMaxTime()
+            : base.getPendingErasuresList().stream()
+                .mapToLong(ChangeRecord::getTime)
+                .filter(time -> time <= maxTime)
+                .max()
+                .orElse(0);
+    eraser.finishedTime = base.getErasureStep().getRunEndTime();
+    eraser.remainingBytes =
+        maySplit ? (long) MAX_STEP_COUNT * settings.stepBytes() : Long.MAX_VALUE;
+    update.next.clearPendingErasures().clearErasureStep();
+    for (ChangeRecord erasure : base.getPendingErasuresList()) {
+      if (erasure.getTime() > batchTime) {
         update.next.addPendingErasures(erasure);
       } else {
         eraser.addErasure(erasure);
       }
     }
+    Runnable onRewritten =
+        () -> {
+          if (eraser.hasSkippedRun) {
+            update.next.clearPendingErasures().addAllPendingErasures(base.getPendingErasuresList());
+            update
+                .next
+                .getErasureStepBuilder()
+                .setMaxTime(batchTime)
+                .setRunEndTime(eraser.finishedTime);
+            onApplied.run();
+          } else {
+            eraser.deleteLargeRecords(onApplied);
+          }
+        };
     update.task.reserveStep(
         (long) HEAP_BYTES_PER_STEP_BYTE * settings.stepBytes(),
-        () -> eraser.rewriteRuns(() -> eraser.deleteLargeRecords(onApplied)));
+        () -> eraser.rewriteRuns(onRewritten));
   }
 
   /**
@@ -109,6 +152,16 @@ final class PartitionEraser {
   }
 
   private void rewriteRun(ChangeRun run, boolean isMergeOutput, Consumer<ChangeRun> callback) {
+    // The runs start in the order of their times, and the output of a merge starts last.
+    boolean isFinished = !isMergeOutput && run.getEndTime() <= finishedTime;
+    hasSkippedRun |= !isFinished && remainingBytes <= 0;
+    if (isFinished || hasSkippedRun) {
+      callback.accept(run);
+      return;
+    }
+    if (!isMergeOutput) {
+      finishedTime = run.getEndTime();
+    }
     update.base.readFiles(
         task,
         run,
@@ -144,6 +197,7 @@ final class PartitionEraser {
       callback.accept(List.of());
       return;
     }
+    remainingBytes -= file.getBlocksLength();
     var sink = new ErasingSink();
     ChangeMerge.mergeSources(
         new ArchiveTask(task.scheduler, task.store, failure -> salvageFile(file, callback)),

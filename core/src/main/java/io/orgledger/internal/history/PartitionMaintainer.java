@@ -176,8 +176,8 @@ final class PartitionMaintainer {
   }
 
   /**
-   * Returns whether a merge is running, or {@code intervals} fill most of a step. The objects that
-   * span the manifest's end do not count, since every log has one after each step.
+   * Returns whether a merge or erasure is running, or {@code intervals} fill most of a step. The
+   * objects that span the manifest's end do not count, since every log has one after each step.
    */
   boolean hasBacklog(List<Interval> intervals) {
     long pendingBytes =
@@ -185,7 +185,9 @@ final class PartitionMaintainer {
             .filter(interval -> interval.getAfterTime() >= stored.manifest().getEndTime())
             .mapToLong(interval -> IntervalListing.getSectionLength(interval, stored.partition()))
             .sum();
-    return stored.manifest().hasMerge() || pendingBytes >= settings.stepBytes() / 4 * 3L;
+    return stored.manifest().hasMerge()
+        || stored.manifest().hasErasureStep()
+        || pendingBytes >= settings.stepBytes() / 4 * 3L;
   }
 
   /**
@@ -303,14 +305,18 @@ final class PartitionMaintainer {
     }
 
     private void applyErasures() {
-      if (stored.manifest().getPendingErasuresList().stream()
-          .allMatch(erasure -> erasure.getTime() > maxErasureTime)) {
+      if (!stored.manifest().hasErasureStep()
+          && stored.manifest().getPendingErasuresList().stream()
+              .allMatch(erasure -> erasure.getTime() > maxErasureTime)) {
         dropExpiredRuns();
       } else {
+        // A standby needs the erasures of each window in one pass.
+        boolean maySplit =
+            assignment != null && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
         runUpdate(
             Step.ERASE,
             (update, commit) ->
-                PartitionEraser.applyErasures(update, settings, maxErasureTime, commit),
+                PartitionEraser.applyErasures(update, settings, maxErasureTime, maySplit, commit),
             this::dropExpiredRuns);
       }
     }
@@ -343,7 +349,9 @@ final class PartitionMaintainer {
 
     private void mergeRuns(int stepCount) {
       HistoryManifest.Merge merge = compactor.findMerge(stored.manifest(), retentionMillis);
-      if (merge == null || stepCount == MAX_MERGE_STEP_COUNT) {
+      if (merge == null
+          || stored.manifest().hasErasureStep()
+          || stepCount == MAX_MERGE_STEP_COUNT) {
         finish();
       } else {
         runUpdate(

@@ -238,7 +238,7 @@ class ArchiveFaultScenarioTest {
         request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
     scenario.cluster.submitWrite(
         holder,
-        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 200_000, /* timestamped= */ false),
+        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 2_000_000, /* timestamped= */ false),
         Scenario.TIMEOUT);
 
     world.runFor(Duration.ofSeconds(90));

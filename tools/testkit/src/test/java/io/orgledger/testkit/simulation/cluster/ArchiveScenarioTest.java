@@ -578,6 +578,62 @@ class ArchiveScenarioTest {
   }
 
   @Test
+  void completesErasureWhoseRewriteOutlastsEachMaintainer() {
+    var withoutMerges =
+        new HistorySettings(
+            true,
+            SMALL_FILES.retentionMillis(),
+            SMALL_FILES.intervalNanos(),
+            SMALL_FILES.flushBytes(),
+            SMALL_FILES.maxInlineBytes(),
+            SMALL_FILES.blockBytes(),
+            /* fileBytes= */ 900,
+            /* stepBytes= */ 900,
+            /* mergeRunCount= */ 1000,
+            SMALL_FILES.ingestDelayNanos(),
+            /* savesRecordsInHeads= */ false);
+    SimulatedReplica holder = startCluster(withoutMerges);
+    String otherKey =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "other-" + index)
+            .filter(key -> HistoryNames.getPartition(key) == PARTITION)
+            .findFirst()
+            .orElseThrow();
+    for (int count = 0; count < 200; count++) {
+      scenario.saveWrite(holder, scenario.createWrite(otherKey));
+      scenario.saveWrites(holder, 2);
+      waitForIngest();
+    }
+    // Each of the 200 runs then takes 0.5 s, and a maintainer lives for 45 s.
+    scenario.store.addRule(
+        request ->
+            request.isGet(HistoryNames.getPartitionPrefix(PARTITION))
+                && request.name().matches(".*/[0-9]+/.*"),
+        StoreFault.NONE,
+        Duration.ofMillis(500));
+    scenario.saveWrite(
+        holder,
+        scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+
+    for (int count = 0; count < 10; count++) {
+      scenario.world.runFor(Duration.ofSeconds(45));
+      holder = replaceReplica(holder);
+    }
+
+    assertThat(getManifest().getPendingErasuresList()).isEmpty();
+    assertThat(getManifest().getRunsList().subList(0, 200))
+        .allMatch(
+            run ->
+                run.getFilesList().stream().allMatch(file -> file.getOnlyKey().equals(otherKey)));
+  }
+
+  private SimulatedReplica replaceReplica(SimulatedReplica replica) {
+    replica.drain(TIMEOUT);
+    scenario.world.waitUntil(() -> !replica.getProcess().isAlive(), ARCHIVE_TIMEOUT);
+    return scenario.startReplica("a");
+  }
+
+  @Test
   void erasesOnlyTheKeysThatASealedLogWithADamagedRunLacks() {
     EngineSettings defaults = ClusterSettings.DEFAULT.engine();
     var withoutMerges =

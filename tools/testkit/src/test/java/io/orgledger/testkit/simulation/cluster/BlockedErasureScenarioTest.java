@@ -58,16 +58,32 @@ class BlockedErasureScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = PENDING_ERASURE)
   void completesWhileLargeRecordPutsOfAnotherKeyFail() {
-    scenario.store.addRule(
-        request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
-    scenario.cluster.submitWrite(
-        crashing,
-        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 200_000, /* timestamped= */ false),
-        Scenario.TIMEOUT);
+    submitWriteWhoseRecordPutsFail(200_000);
 
     assertErasureCompletes();
+    assertThat(scenario.audit.getArchive().getTime(KEY, 6))
+        .as("the time of the archived record")
+        .isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(message = PENDING_ERASURE)
+  void completesWhileRecordPutsOfSeveralMegabytesFail() {
+    submitWriteWhoseRecordPutsFail(2_000_000);
+
+    assertErasureCompletes();
+  }
+
+  private void submitWriteWhoseRecordPutsFail(int valueBytes) {
+    scenario.store.addRule(
+        request -> request.isPut("") && request.name().contains("/large/"),
+        StoreFault.FAIL,
+        Duration.ZERO);
+    scenario.cluster.submitWrite(
+        crashing,
+        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, valueBytes, /* timestamped= */ false),
+        Scenario.TIMEOUT);
   }
 
   @Test

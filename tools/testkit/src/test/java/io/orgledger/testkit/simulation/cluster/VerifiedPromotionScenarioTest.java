@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.history.HistoryNames;
+import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.log.LogTrim;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.LogState;
@@ -407,6 +408,21 @@ class VerifiedPromotionScenarioTest {
     assertThat(names.removeIf(name -> isEndMarker(name, logId))).isTrue();
 
     assertLossless(scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE));
+  }
+
+  @Test
+  void refusesStandbyBehindRetentionBeforeFence() {
+    saveUnshippedWrites();
+    primary.cluster.setReplicaSettings(
+        settings -> settings.withHistory(HistorySettings.DEFAULT.withRetentionMillis(60_000)));
+    SimulatedReplica successor = primary.startReplica("b");
+    scenario.holder.drain(Scenario.TIMEOUT);
+    world.runFor(Duration.ofMinutes(20));
+
+    String failure = scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE);
+
+    assertThat(failure).contains("which this standby lacks", "The primary was not fenced");
+    primary.saveWrites(successor, 1);
   }
 
   @Test
