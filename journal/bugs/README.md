@@ -8,6 +8,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
 - [One log that closes no time blocks all erasures (open)](open/stalled-log-blocks-erasures.md)
+- [A saturated link to the store saves few writes (open)](open/saturated-link-saves-few-writes.md)
 - [A duplicated put stores erased content again, until the last sweep](open/duplicated-upload-after-erasure.md)
 - [A half-closed HTTP connection gets no answer (open)](open/half-closed-connection.md)
 - [A command that halts the JVM stops every holder (open)](open/halting-command-stops-every-holder.md)

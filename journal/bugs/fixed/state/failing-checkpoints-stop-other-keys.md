@@ -12,8 +12,10 @@ That left the first writes of many keys, since a key is known to fail only after
 
 **Cost.** Keys with a large backlog together get 32 MB instead of 45 MB. Other keys' large writes can still be refused for the 1 to 3 s in which a failure is detected.
 
-**Still open.** Logged writes cannot leave the heap while the head puts fail, since runs are merged from memory. 45 MB of first writes to such keys still fill the limit: `servesOtherKeysWhileTheHeadPutsOfManyFail`. A key also keeps its logged writes during an erasure, or if its head already carries over 524,288 entries.
+**Failing head puts (A63).** Logged writes cannot leave the heap then, since runs are merged from memory, so 45 MB of first writes to such keys filled the limit. A checkpoint whose pages are stored has no copy any more,
+so its key now counts twice, not three times, which frees a third. Once such keys hold an eighth of the limit, a write that would be due needs a head put of its key after the latest stall, or a round that started after it.
+Otherwise it is refused, and starts that put. So further failing keys cannot take the freed part. A key still keeps its logged writes during an erasure, or if its head already carries over 524,288 entries.
 
 **Failed attempt.** Above a threshold of the backlog, a write that would be due first waited for a checkpoint of its key, and was refused if the key was failing. At half of the limit the healthy key was still refused. At a quarter it was served, but three tests of failing page puts had their writes refused too early. Counting only the keys with a pending head put was not tried: concurrent first writes can fill the limit before any of their head puts starts.
 
-**Test.** `HeapAccountingTest.servesOtherKeysWhileTheCheckpointsOfSomeNeverComplete`, `servesOtherKeysWhileTheCheckpointsOfManyNeverComplete`, `keepsTheWritesOfCheckpointsWithoutPagesAfterACrash` and `refusesLargeWritesOnceACheckpointHasMetADamagedPage`.
+**Test.** `HeapAccountingTest.servesOtherKeysWhileTheCheckpointsOfSomeNeverComplete`, `servesOtherKeysWhileTheCheckpointsOfManyNeverComplete`, `servesOtherKeysWhileTheHeadPutsOfManyFail`, `servesHeldKeyWhileFurtherKeysWithFailingHeadPutsWrite`, `keepsTheWritesOfCheckpointsWithoutPagesAfterACrash` and `refusesLargeWritesOnceACheckpointHasMetADamagedPage`.

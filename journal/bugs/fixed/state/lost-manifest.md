@@ -9,6 +9,7 @@
 **Fix.** A read fails if the manifest is absent although the partition shows that it has had one. From feature level 4 on, the maintainer keeps a copy, and restores a deleted, damaged or rolled back manifest from it. A catalog is stored twice.
 
 The first version copied only after the manifest's put, and failed the test that damages a first manifest before its copy. Now version 0 is copied first, and nothing is deleted for a version before its copy. So a copy that is one version behind is a valid state too.
+Each process first decided by its own feature level whether to copy, and the store audit failed in seeds with a rise. The manifest now says so itself.
 
 | Rejected option | Why |
 | --- | --- |

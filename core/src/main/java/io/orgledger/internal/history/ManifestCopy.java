@@ -2,7 +2,6 @@ package io.orgledger.internal.history;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.proto.HistoryManifest;
-import io.orgledger.internal.proto.HistoryManifestOrBuilder;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
@@ -22,15 +21,9 @@ import org.slf4j.LoggerFactory;
 record ManifestCopy(StoreClient store, int partition) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManifestCopy.class);
 
-  /** A standby's manifests have no maintainer, and no copies of themselves or their catalogs. */
-  static boolean hasCopies(HistoryManifestOrBuilder manifest, StoreClient store) {
-    return manifest.getMaintainerLogId() != 0
-        && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
-  }
-
   /** Runs {@code onStored} once the copy has {@code manifest} or a later version. */
   void storeVersion(HistoryManifest manifest, Runnable onStored) {
-    if (!hasCopies(manifest, store)) {
+    if (!manifest.getHasCopy()) {
       onStored.run();
       return;
     }

@@ -78,7 +78,7 @@ final class ManifestUpdate {
       ByteString catalog =
           ObjectFormat.CHANGE_CATALOG.encode(
               ChangeCatalog.newBuilder().addAllFiles(files).build(), FeatureLevel.LEVEL_3);
-      int objectCount = ManifestCopy.hasCopies(next, task.store) ? 2 : 1;
+      int objectCount = next.getHasCopy() ? 2 : 1;
       task.<ByteString, String>mapAll(
           Collections.nCopies(objectCount, catalog),
           this::uploadObject,
@@ -146,7 +146,7 @@ final class ManifestUpdate {
       // Without a copy, a damaged first version could not be told from any later one.
       new ManifestCopy(task.store, base.partition())
           .storeVersion(
-              HistoryManifest.newBuilder().setMaintainerLogId(next.getMaintainerLogId()).build(),
+              HistoryManifest.newBuilder().setHasCopy(next.getHasCopy()).build(),
               () -> swapManifest(callback));
     } else {
       swapManifest(callback);

@@ -210,6 +210,10 @@ final class PartitionMaintainer {
         && manifest.getPendingErasuresList().stream().allMatch(erasure -> erasure.getTime() > time);
   }
 
+  private boolean isPrimaryAtLevel4() {
+    return assignment != null && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
+  }
+
   void listProblems(Consumer<Problem> sink) {
     failures.forEach(
         (step, last) -> {
@@ -311,8 +315,7 @@ final class PartitionMaintainer {
         dropExpiredRuns();
       } else {
         // A standby needs the erasures of each window in one pass.
-        boolean maySplit =
-            assignment != null && store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
+        boolean maySplit = isPrimaryAtLevel4();
         runUpdate(
             Step.ERASE,
             (update, commit) ->
@@ -376,7 +379,10 @@ final class PartitionMaintainer {
         return;
       }
       var update = new ManifestUpdate(createTask(step, next), stored, settings);
-      update.next.setMaintainerLogId(logId);
+      update
+          .next
+          .setMaintainerLogId(logId)
+          .setHasCopy(stored.manifest().getHasCopy() || isPrimaryAtLevel4());
       body.accept(
           update,
           () ->

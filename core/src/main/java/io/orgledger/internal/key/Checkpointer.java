@@ -23,6 +23,7 @@ import io.orgledger.internal.store.StoreClient.PendingSwap;
 import io.orgledger.internal.time.ClusterClock;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,6 +102,13 @@ final class Checkpointer {
   private final Set<HeldKey> keysAwaitingIdFlush = new LinkedHashSet<>();
   private final Map<HeldKey, Long> pageWriteStartNanosByKey = new LinkedHashMap<>();
 
+  /** The keys whose checkpoints have stored their pages, until their head puts end or fail. */
+  private final Set<HeldKey> keysPuttingHeads = new LinkedHashSet<>();
+
+  /** The keys whose checkpoints have been saved since the latest stall, while a key is stalled. */
+  private final Set<HeldKey> keysWithTestedHeads = new HashSet<>();
+
+  private long lastStallNanos;
   private long lastScanNanos;
   private long lastLogScanNanos;
 
@@ -153,7 +161,20 @@ final class Checkpointer {
   boolean admitsWrite(HeldKey held, long writeBytes, long overheadBytes) {
     return (LogBacklog.isSmallWrite(writeBytes, overheadBytes) || !evictor.isMemoryFull())
         && log.getChanges().admitsWrite(held.getListing(), writeBytes)
-        && backlog.admitsWrite(held, writeBytes, overheadBytes);
+        && backlog.admitsWrite(held, writeBytes, overheadBytes)
+        && (!backlog.needsWritableHead(held, writeBytes, overheadBytes) || testHead(held));
+  }
+
+  /** Returns whether a put of the key's head has followed the latest stall, or else starts one. */
+  private boolean testHead(HeldKey held) {
+    if (held.roundStartNanos - lastStallNanos > 0 || keysWithTestedHeads.contains(held)) {
+      return true;
+    }
+    if (!held.isCheckpointing()) {
+      // The caller is in the middle of a command's run.
+      scheduler.execute(log.getLifetime().bindTask(() -> forceCheckpoint(held)));
+    }
+    return false;
   }
 
   boolean admitsFiring(HeldKey held, long writeBytes, long overheadBytes) {
@@ -195,6 +216,8 @@ final class Checkpointer {
 
   void removeKey(HeldKey held) {
     evictor.addStateBytes(backlog.removeKey(held));
+    keysPuttingHeads.remove(held);
+    keysWithTestedHeads.remove(held);
     limiter.cancelTask(held);
   }
 
@@ -270,6 +293,7 @@ final class Checkpointer {
     long nowNanos = scheduler.getNanos();
     long keyCount = keys.size();
     permits.releasePermitsOfFailingKeys();
+    keysPuttingHeads.removeIf(this::tryMarkStalled);
     pageWriteStartNanosByKey.keySet().removeIf(Checkpointer::tryStopClearedRewrite);
     pageWriteStartNanosByKey.forEach(
         (held, startNanos) -> {
@@ -296,6 +320,16 @@ final class Checkpointer {
       // Reads no state, each of which would cost several cache misses.
       selectLargestKeys(nowNanos).forEach(limiter::submitTask);
     }
+  }
+
+  private boolean tryMarkStalled(HeldKey held) {
+    boolean isFailing = loader.getStoreHealth().isKeyFailing(held.getKey());
+    if (isFailing) {
+      backlog.markStalled(held);
+      lastStallNanos = scheduler.getNanos();
+      keysWithTestedHeads.clear();
+    }
+    return isFailing;
   }
 
   /**
@@ -426,6 +460,9 @@ final class Checkpointer {
   }
 
   private void writeHead(HeldKey held, Checkpoint checkpoint, long version, boolean hasPages) {
+    if (hasPages && backlog.hasDueLogWrites(held)) {
+      keysPuttingHeads.add(held);
+    }
     held.headPut =
         heads.saveCheckpoint(
             held.getHead(),
@@ -433,7 +470,12 @@ final class Checkpointer {
             stored -> {
               held.headPut = null;
               permits.removeCheckpoint(held);
+              keysPuttingHeads.remove(held);
+              backlog.unmarkStalled(held);
               if (stored != null) {
+                if (backlog.hasStalledKeys()) {
+                  keysWithTestedHeads.add(held);
+                }
                 held.replaceHead(stored);
                 held.getListing().advanceBaseVersion(version);
                 checkpoint.onSaved().run();

@@ -1,5 +1,7 @@
 package io.orgledger.internal.key;
 
+import static java.util.Objects.requireNonNull;
+
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.PooledReservation;
@@ -27,6 +29,9 @@ final class LogBacklog {
   /** A due key must leave this multiple of its heap free, up to half of the limit. */
   private static final int HEADROOM_PER_KEY_BYTE = 16;
 
+  /** The part of the limit that stalled keys may hold before other keys' heads are tested. */
+  private static final int STALLED_LIMIT_DIVISOR = 8;
+
   private final OwnershipSettings settings;
   private final PooledReservation reservation;
 
@@ -44,6 +49,11 @@ final class LogBacklog {
 
   /** The part of each due key's heap that its timers have written. */
   private final Map<HeldKey, Long> firedBytesByKey = new HashMap<>();
+
+  /** The logged bytes of each due key whose checkpoint has its pages, and whose head put fails. */
+  private final Map<HeldKey, Long> stalledBytesByKey = new HashMap<>();
+
+  private long stalledBytes;
 
   LogBacklog(OwnershipSettings settings, MemoryBudget memory, Lifetime lifetime) {
     this.settings = settings;
@@ -118,6 +128,26 @@ final class LogBacklog {
         && getFreeBytes() >= Math.min(HEADROOM_PER_KEY_BYTE * heapBytes, maxDueHeapBytes / 2);
   }
 
+  /** Stops counting a checkpoint's copy of the writes of {@code held}, whose pages are stored. */
+  void markStalled(HeldKey held) {
+    if (held.logBytes >= settings.checkpointBytes()
+        && stalledBytesByKey.putIfAbsent(held, held.logBytes) == null) {
+      stalledBytes += held.logBytes;
+      updateReservation();
+    }
+  }
+
+  /**
+   * Returns whether the write of {@code writeBytes} needs a head that is known to accept puts.
+   * Logged writes cannot leave the heap without one, so further such keys would fill the limit.
+   */
+  boolean needsWritableHead(HeldKey held, long writeBytes, long overheadBytes) {
+    return COPY_COUNT * stalledBytes > maxDueHeapBytes / STALLED_LIMIT_DIVISOR
+        && !isSmallWrite(writeBytes, overheadBytes)
+        && held.logBytes + Math.max(writeBytes, overheadBytes / COPY_COUNT)
+            >= settings.checkpointBytes();
+  }
+
   /** Returns whether the keys that cannot checkpoint must free their memory for the others. */
   boolean isHalfFull() {
     // Carried writes count twice, since their own limit is half as large.
@@ -168,7 +198,8 @@ final class LogBacklog {
   private long getFreeBytes() {
     return maxDueHeapBytes
         - computeHeapBytes(getDueLogBytes(), dueOverheadBytes)
-        - getCarriedHeapBytes();
+        - getCarriedHeapBytes()
+        + stalledBytes;
   }
 
   /** Carried writes have their own limit, so one large head cannot stop the other keys. */
@@ -217,19 +248,40 @@ final class LogBacklog {
     held.overheadBytes = overheadBytes;
     held.unflushedHeadBytes = unflushedHeadBytes;
     addToSums(held, 1);
+    if (!stalledBytesByKey.isEmpty() && keyLogBytes < stalledBytesByKey.getOrDefault(held, 0L)) {
+      stalledBytes -= requireNonNull(stalledBytesByKey.remove(held));
+    }
     long freedBytes = previousBytes - getDueHeapBytes(held);
     if (freedBytes > 0) {
       addFiredBytes(held, -Math.min(freedBytes, firedBytesByKey.getOrDefault(held, 0L)));
     }
+    updateReservation();
+    return growthBytes;
+  }
+
+  boolean hasStalledKeys() {
+    return !stalledBytesByKey.isEmpty();
+  }
+
+  /** Ends {@link #markStalled}. */
+  void unmarkStalled(HeldKey held) {
+    Long keyBytes = stalledBytesByKey.remove(held);
+    if (keyBytes != null) {
+      stalledBytes -= keyBytes;
+      updateReservation();
+    }
+  }
+
+  private void updateReservation() {
     long addedBytes =
         computeHeapBytes(getDueLogBytes(), dueOverheadBytes + dueUnflushedHeadBytes)
+            - stalledBytes
             - reservation.getUsedBytes();
     if (addedBytes > 0) {
       reservation.addBytes(addedBytes);
     } else if (addedBytes < 0) {
       reservation.removeBytes(-addedBytes);
     }
-    return growthBytes;
   }
 
   private void addToSums(HeldKey held, int sign) {

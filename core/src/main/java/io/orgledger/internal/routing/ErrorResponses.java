@@ -11,7 +11,9 @@ public final class ErrorResponses {
       createUnavailable(
           ErrorCodes.OVERLOADED, "the replica or the key has too many pending requests");
   public static final Response LOG_FULL =
-      createUnavailable(ErrorCodes.OVERLOADED, "writes arrive faster than checkpoints complete");
+      createUnavailable(
+          ErrorCodes.OVERLOADED,
+          "writes arrive faster than checkpoints or change records are stored");
   public static final Response MEMORY_FULL =
       createUnavailable(
           ErrorCodes.OVERLOADED, "keys are loaded faster than idle ones can be unloaded");

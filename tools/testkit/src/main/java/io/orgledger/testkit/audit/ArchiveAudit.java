@@ -69,7 +69,7 @@ public final class ArchiveAudit {
 
     /** The first copy can follow the rise to feature level 4. */
     long getIngestedTime() {
-      return (copy.getMaintainerLogId() == 0 ? manifest : copy).getEndTime();
+      return (copy.getSequence() == 0 ? manifest : copy).getEndTime();
     }
 
     void restoreVersion(HistoryManifest copied) {

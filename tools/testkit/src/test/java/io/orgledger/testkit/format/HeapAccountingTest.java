@@ -327,9 +327,27 @@ class HeapAccountingTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the healthy key's write is saved")
   void servesOtherKeysWhileTheHeadPutsOfManyFail() {
     assertHealthyKeyIsServed(ObjectNames::getHeadName);
+  }
+
+  @Test
+  void servesHeldKeyWhileFurtherKeysWithFailingHeadPutsWrite() {
+    SimulatedReplica replica = startReplica("a", 64 * MEGABYTE);
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> "stalled-" + index).toList();
+    keys.forEach(key -> trySave(replica, key, PUT_VALUE, 1));
+    assertThat(trySave(replica, "healthy", PUT_VALUE, 1)).isTrue();
+    failPagePuts(keys.stream().map(ObjectNames::getHeadName).toArray(String[]::new));
+    for (String key : keys) {
+      trySave(replica, key, PUT_VALUE, 600_000);
+      bucket.world.runFor(Duration.ofSeconds(1));
+    }
+
+    // This attempt starts a put of the key's head.
+    trySave(replica, "healthy", PUT_VALUE, 1_000_000);
+    bucket.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(trySave(replica, "healthy", PUT_VALUE, 1_000_000)).isTrue();
   }
 
   @Test
