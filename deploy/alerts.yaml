@@ -37,7 +37,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The replicas disagree on the members. Check the network between them."}
       - alert: OrgledgerNoReadyReplica
-        expr: sum by (job) (orgledger_ready) == 0
+        # A replica that is down has no series, so the job is known from the last day's.
+        expr: group by (job) (last_over_time(orgledger_ready[1d])) unless sum by (job) (orgledger_ready) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No replica accepts requests."}
@@ -103,6 +104,11 @@ groups:
         expr: increase(orgledger_timers_late_total{over_millis="60000"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "Jobs ran over a minute late."}
+      - alert: OrgledgerFailingJob
+        # The range exceeds the longest backoff of a job, which is an hour.
+        expr: sum by (job) (increase(orgledger_timer_failures_total[70m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A job's action has failed, and is retried. Run `orgledger jobs`."}
       - alert: OrgledgerJobBacklog
         expr: orgledger_timer_backlog_keys > 0
         for: 2m
