@@ -16,7 +16,7 @@ For a damaged one it reports the problem `due_index`, lists the heads of that ha
 | Poll all partitions | 512 GETs for each poll of a cluster that has no index |
 | **Wake the keys when a replica finds the damage** | Chosen. No stored format or safety rule changes |
 
-A damaged page of a partition is found once it has the partition's first entry.
+Later fixes cover [a damaged page](damaged-index-leaf-stops-jobs.md) and [a damaged log](damaged-root-stops-idle-jobs.md).
 
 ## Test
 

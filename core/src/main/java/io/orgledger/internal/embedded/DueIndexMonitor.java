@@ -7,14 +7,21 @@ import io.orgledger.internal.base.HashRange;
 import io.orgledger.internal.base.Problem;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.head.HeadPrefix;
+import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.placement.View;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.RangeListing;
 import io.orgledger.internal.transfer.DueIndexClient;
+import io.orgledger.internal.transfer.DueIndexClient.Condition;
 import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +45,12 @@ final class DueIndexMonitor {
 
   /** The damaged partitions that are placed on this replica, with the end of their last scan. */
   private final Map<Integer, Long> scanNanosByPartition = new TreeMap<>();
+
+  /** The partitions that no probe has found intact since the latest sign of damage. */
+  private final BitSet suspectedPartitions = new BitSet();
+
+  /** For each log that has ended and is not retired, the number of polls that have seen it. */
+  private Map<Long, Integer> pollCountsByEndedLogId = Map.of();
 
   private final Queue<Integer> uncheckedPartitions = new ArrayDeque<>();
   private long corruptionCount;
@@ -81,17 +94,35 @@ final class DueIndexMonitor {
   }
 
   private void startChecks(long newCorruptionCount) {
-    for (int partition = 0; partition < DueIndex.INDEX_KEYS.size(); partition++) {
-      if (newCorruptionCount > corruptionCount || scanNanosByPartition.containsKey(partition)) {
-        if (markers.isTarget(DueIndex.INDEX_KEYS.get(partition))) {
-          uncheckedPartitions.add(partition);
-        } else {
-          scanNanosByPartition.remove(partition);
-        }
+    boolean hasNewEndedLog = countEndedLogs();
+    if (newCorruptionCount > corruptionCount || hasNewEndedLog) {
+      suspectedPartitions.set(0, DueIndex.INDEX_KEYS.size());
+    }
+    for (int partition : suspectedPartitions.stream().toArray()) {
+      if (markers.isTarget(DueIndex.INDEX_KEYS.get(partition))) {
+        uncheckedPartitions.add(partition);
+      } else {
+        scanNanosByPartition.remove(partition);
       }
     }
     corruptionCount = newCorruptionCount;
     checkNextPartition();
+  }
+
+  /**
+   * Returns whether a further log has been ended for two polls without being retired. If its root
+   * or a run is unreadable, nobody offers its partitions, and so no takeover of them fails.
+   */
+  private boolean countEndedLogs() {
+    View view = markers.view().get();
+    Set<Long> logIds = new HashSet<>(view.getSealedLogIds());
+    view.getMembers().stream()
+        .filter(member -> member.state() == Member.State.LEAVING)
+        .forEach(member -> logIds.add(member.logId()));
+    Map<Long, Integer> pollCounts = new HashMap<>();
+    logIds.forEach(id -> pollCounts.put(id, pollCountsByEndedLogId.getOrDefault(id, 0) + 1));
+    pollCountsByEndedLogId = pollCounts;
+    return pollCounts.containsValue(2);
   }
 
   private void checkNextPartition() {
@@ -102,9 +133,12 @@ final class DueIndexMonitor {
     }
     index.checkDamaged(
         DueIndex.INDEX_KEYS.get(partition),
-        isDamaged -> {
+        condition -> {
           long nowNanos = markers.scheduler().getNanos();
-          if (!isDamaged) {
+          if (condition == Condition.UNKNOWN) {
+            checkNextPartition();
+          } else if (condition == Condition.INTACT) {
+            suspectedPartitions.clear(partition);
             scanNanosByPartition.remove(partition);
             checkNextPartition();
           } else if (nowNanos

@@ -11,6 +11,7 @@ import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.proto.HandoffEvent;
 import io.orgledger.internal.proto.IdleMark;
 import io.orgledger.internal.proto.KeyDiagnostics;
+import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.routing.Call;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.StoreClient.PendingSwap;
@@ -51,6 +52,12 @@ public final class HeldKey {
 
   /** Whether the key is a partition of the due index, which is not visible to applications. */
   final boolean isIndexKey;
+
+  /**
+   * The answer to all requests of a partition once one has met a damaged page. A probe thus finds
+   * the damage, and no key becomes idle with an entry that no query would reach.
+   */
+  @Nullable Response indexDamage;
 
   // The key is its own entry in four collections, since each map would cost a write a cache miss.
 

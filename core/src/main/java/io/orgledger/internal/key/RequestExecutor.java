@@ -76,6 +76,10 @@ final class RequestExecutor {
       committer.commitOutcome(held, explanation, call, scheduler.getNanos());
       return;
     }
+    if (held.indexDamage != null) {
+      router.completeCall(call, held.indexDamage);
+      return;
+    }
     long startNanos = scheduler.getNanos();
     if (!fairScheduler.tryStartRun(held, call, startNanos)) {
       return;
@@ -131,7 +135,11 @@ final class RequestExecutor {
       router.route(call);
       call.dropUnreservedPins();
     } else {
-      router.completeCall(call, corruption.reportCorruption(failure.reason()));
+      Response response = corruption.reportCorruption(failure.reason());
+      if (held.isIndexKey) {
+        held.indexDamage = response;
+      }
+      router.completeCall(call, response);
     }
   }
 }

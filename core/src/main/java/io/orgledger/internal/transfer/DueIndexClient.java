@@ -62,15 +62,27 @@ public final class DueIndexClient {
         response -> scheduler.execute(() -> callback.accept(decodeResult(response))));
   }
 
-  /** Reports whether a read of the partition's first entry finds its stored state unusable. */
-  public void checkDamaged(String indexKey, Consumer<Boolean> callback) {
+  /** What a probe has found out about a partition. */
+  public enum Condition {
+    INTACT,
+    DAMAGED,
+    UNKNOWN
+  }
+
+  /** Reads the partition's first entry, which also fails if its holder has met a damaged page. */
+  public void checkDamaged(String indexKey, Consumer<Condition> callback) {
     DueQuery query = DueQuery.newBuilder().setUntilMillis(Long.MAX_VALUE).setLimit(1).build();
     submitter.submit(
         createRequest(indexKey, Request.Kind.KIND_QUERY, DuePartition.QUERY_OPERATION, query),
         TIMEOUT_NANOS,
-        response ->
-            scheduler.execute(
-                () -> callback.accept(response.getErrorCode().equals(ErrorCodes.CORRUPT_STATE))));
+        response -> scheduler.execute(() -> callback.accept(toCondition(response))));
+  }
+
+  private static Condition toCondition(Response response) {
+    if (response.getErrorCode().equals(ErrorCodes.CORRUPT_STATE)) {
+      return Condition.DAMAGED;
+    }
+    return response.getStatus() == Status.STATUS_READ ? Condition.INTACT : Condition.UNKNOWN;
   }
 
   private static @Nullable DueQueryResult decodeResult(Response response) {

@@ -70,9 +70,27 @@ class IdleJobFaultTest {
   }
 
   @Test
-  @ExpectedFailure(message = WAITING_KEYS)
   void runsJobsOfPartitionWhoseLaterLeafIsDamaged() {
     assertJobsRunWithDamagedLeaf(/* isFirstLeaf= */ false);
+  }
+
+  @Test
+  void runsJobThatIsScheduledAfterDamageIsFound() {
+    assertJobsRunWithDamagedLeaf(/* isFirstLeaf= */ false);
+    String key =
+        generateKeys()
+            .filter(name -> DueIndex.getIndexKey(name).equals(DueIndex.INDEX_KEYS.get(0)))
+            .skip(500)
+            .findFirst()
+            .orElseThrow();
+
+    cluster.submitWrite(
+        cluster.getLiveReplicas().get(0),
+        cluster.createWrite(
+            key, Action.Kind.SET_TIMER, 0, (int) JOB_DELAY.toMillis(), /* timestamped= */ true),
+        TIMEOUT);
+
+    assertJobsRun(List.of(key));
   }
 
   @Test
@@ -81,7 +99,6 @@ class IdleJobFaultTest {
   }
 
   @Test
-  @ExpectedFailure(message = WAITING_KEYS)
   void runsJobsOfIdleKeysWhileRootOfCrashedReplicaIsDamaged() {
     assertJobsRunAfterCrash(/* damagesRoot= */ true);
   }
