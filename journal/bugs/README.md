@@ -322,6 +322,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`promote` hung with both clusters down if the primary failed in part](fixed/operations/partial-outage-hangs-promotion.md)
 - [A deleted interval object passed the check before the fence](fixed/operations/deleted-interval-passes-check.md)
 - [No flag finished a promotion whose fence met a damaged slot](fixed/operations/damaged-slot-blocks-promotion.md)
+- [No alert fired while all replicas were down](fixed/operations/no-alert-for-outage.md)
+- [No alert fired while an invoice job failed](fixed/operations/no-alert-for-failing-job.md)
 - [A deleted due marker of the standby stopped a job after `lossless true`](fixed/operations/deleted-due-marker-stops-job.md)
 - [`lossless true` with an organization that was damaged in the standby](fixed/operations/damaged-standby-promotes-as-lossless.md)
 - [A replaced primary ran beside its successor](fixed/operations/replaced-primary-starts-again.md)
@@ -449,6 +451,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A takeover waited for memory that it held itself](fixed/ownership/takeover-waits-for-own-memory.md)
 - [A burst of cold keys delayed loaded keys](fixed/ownership/takeovers-delay-loaded-keys.md)
 - [A survivor took over more keys than its heap fits](fixed/ownership/takeovers-ignore-heap.md)
+- [A damaged leaf of the due index stopped its partition's jobs silently](fixed/ownership/damaged-index-leaf-stops-jobs.md)
+- [The damaged root of a dead replica stopped the jobs of intact idle keys](fixed/ownership/damaged-root-stops-idle-jobs.md)
 - [A damaged partition of the due index stopped its jobs](fixed/ownership/damaged-due-index.md)
 - [In a quick deploy, a write could wait over a second at its key's target](fixed/ownership/write-waits-at-target.md)
 - [After an early end, a holder listed its round twice, and its erasures stalled](fixed/ownership/early-end-lists-round-twice.md)

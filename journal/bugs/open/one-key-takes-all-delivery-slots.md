@@ -21,4 +21,19 @@ now waits in a queue of its own, and cannot use that quarter. With 400 silent ke
 That leaves the first attempts. No order of grants can pass `deliversAnotherKeyWhileManyKeysGetNoAnswers`. It has 256 attempts in flight before the other key's entry exists, and none ends.
 A further attempt must exceed the bound, or end one before its timeout, which does not stop its handler.
 
-Tests: `OutboxIsolationTest.deliversAnotherKeyWhileOneKeyGetsNoAnswers`, `DeliverySlotsTest`.
+So by default the bound is now exceeded, but only on evidence that the receiver is not overloaded. An attempt that is 1 s old is **overtaken** once a later one has been answered within 1 s.
+Keys without a permit and without a failure may add as many attempts as are overtaken, up to 1,024 in all. If every permit is held by an attempt of that age, the newest waiting key probes with one more.
+`setMaxConcurrentDeliveries` stays a strict bound. A message also leaves its own size of memory free, up to 1 MB, and much smaller ones pass it while attempts are overdue.
+
+| Option | Verdict |
+| --- | --- |
+| A slow start for each key | It raises the threshold from 70 keys to at most 256, and not at all for keys that had answers before |
+| Release the last permits slowly, newest key first | It does not help keys that are due among the silent ones, as at a month's end |
+| A bound of 1,024 | A slow receiver would get four times the load |
+| **Overflow for overtaken attempts** | Chosen. With 600 silent keys among 600 others, those are answered within 10 s. A receiver that takes 5 s for all has at most 261 in flight |
+
+Cost: a receiver can have 1,024 requests of an outbox open for each replica, and a silent one gets one more each second.
+
+**Open:** about 1,000 silent keys within one attempt timeout reach the overflow limit. Some limit must remain, since each attempt holds a connection.
+
+Tests: `OutboxIsolationTest`, `DeliveryPermitsTest`, `DeliveryOverflowScenarioTest`.

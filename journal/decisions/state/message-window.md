@@ -33,6 +33,10 @@ After 1 s without a response, its messages are postponed for as long as it has b
 
 A fixed half for each receiver failed: one sender with backlogs for three stalled receivers spent its 128 permits on each in turn, for 5 s each.
 
+## Upgrade
+
+On real processes, two replicas of 0.3.0 took 5,200 transfers of four pairs, each behind a failing refund, and credited 4,092. After a rolling upgrade with two kills and 2,800 more transfers, all 8,000 were credited once, 47 s after the rise to level 4.
+
 ## Costs
 
 - Many senders on one replica have 128 attempts to one receiver in flight, where they had 256, and a burst needs three round trips to get there.

@@ -81,6 +81,7 @@ public final class ReplicaBuilder {
   private Duration maxClockSkew = TimeSource.DEFAULT_MAX_SKEW;
   private long slowCommandNanos = ExecutionSettings.DEFAULT.slowCommandNanos();
   private int maxConcurrentDeliveries = ExecutionSettings.DEFAULT.maxConcurrentDeliveries();
+  private int maxOverflowDeliveries = ExecutionSettings.DEFAULT.maxOverflowDeliveries();
 
   private String zone = "";
   private LogSettings logSettings = LogSettings.DEFAULT;
@@ -276,10 +277,14 @@ public final class ReplicaBuilder {
     return this;
   }
 
-  /** Sets how many attempts of each outbox this replica has in flight at most. Default: 256. */
+  /**
+   * Sets how many attempts of each outbox this replica has in flight at most. By default it has
+   * 256, and up to 1,024 while the attempts of some keys get no response and those of others do.
+   */
   public ReplicaBuilder setMaxConcurrentDeliveries(int maxConcurrentDeliveries) {
     Arguments.checkPositive("maxConcurrentDeliveries", maxConcurrentDeliveries);
     this.maxConcurrentDeliveries = maxConcurrentDeliveries;
+    maxOverflowDeliveries = 0;
     return this;
   }
 
@@ -525,7 +530,7 @@ public final class ReplicaBuilder {
         featureLevelRiseDelay,
         // Each engine needs a delivery permit.
         Math.min(engineCount, maxConcurrentDeliveries),
-        new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries),
+        new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries, maxOverflowDeliveries),
         new EngineSettings(
             logSettings.withStream(StreamSettings.forZone(zone)),
             ownershipSettings,

@@ -3,12 +3,12 @@ package io.orgledger.api;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,7 +49,8 @@ class OutboxIsolationTest {
           startedAttempts.release();
           return answer;
         };
-    try (InMemoryCluster cluster = startCluster(handler)) {
+    try (InMemoryCluster cluster =
+        startCluster(handler, builder -> builder.setMaxConcurrentDeliveries(256))) {
       enqueueStuckEntries(cluster.getReplica(0), 1000, keyCount);
       assertThat(startedAttempts.tryAcquire(expectedSlotCount, 20, SECONDS)).isTrue();
 
@@ -68,9 +69,8 @@ class OutboxIsolationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "delivery of the other key")
   void deliversAnotherKeyWhileManyKeysGetNoAnswers() throws Exception {
-    checkDeliveryOfAnotherKey(300, 2);
+    checkDeliveryOfAnotherKey(300, 20);
   }
 
   private void checkDeliveryOfAnotherKey(int stuckKeyCount, int timeoutSeconds) throws Exception {
@@ -136,18 +136,25 @@ class OutboxIsolationTest {
   }
 
   private InMemoryCluster startCluster(Outbox.Handler<Empty, Empty> stuckHandler) {
+    return startCluster(stuckHandler, builder -> {});
+  }
+
+  private InMemoryCluster startCluster(
+      Outbox.Handler<Empty, Empty> stuckHandler, Consumer<ReplicaBuilder> configurer) {
     Outbox.Handler<Empty, Empty> healthyHandler =
         delivery -> {
           healthyDelivery.complete(Empty.INSTANCE);
           return healthyDelivery;
         };
-    return InMemoryCluster.start(
+    Application application =
         Application.newBuilder()
             .addCommand(ENQUEUE)
             .addOutbox(STUCK, stuckHandler)
             .addOutbox(HEALTHY, healthyHandler)
-            .build(),
-        1);
+            .build();
+    var cluster = new InMemoryCluster();
+    cluster.addReplica(builder -> configurer.accept(builder.addApplication(application)));
+    return cluster;
   }
 
   private static Outbox<Empty, Empty> createOutbox(String name) {

@@ -83,7 +83,11 @@ public final class ApplicationRunner implements OperationRunner {
           name -> {
             var account = memory.getAccount("outbox_" + name, MemoryBudget.Priority.BACKGROUND);
             return new OutboxDispatcher.Lane(
-                new DeliveryPermits(scheduler, account, settings.maxConcurrentDeliveries()),
+                new DeliveryPermits(
+                    scheduler,
+                    account,
+                    settings.maxConcurrentDeliveries(),
+                    settings.maxOverflowDeliveries()),
                 name.equals(MessageTable.OUTBOX_NAME)
                     ? scheduler::execute
                     : handlerExecutors.get());

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * other keys, a quarter of the permits and of the memory is reserved for keys that have none, and a
  * key gets only a share of the other permits and of the memory that are free. A key whose latest
  * attempt has failed cannot use that quarter.
+ *
+ * <p>Keys that may use it can also exceed the number by the {@linkplain AttemptsInFlight overtaken}
+ * attempts, up to an overflow limit (journal/bugs/open/one-key-takes-all-delivery-slots.md).
  */
 final class DeliveryPermits {
   /** The stored message, its decoded form, and a handler's request body and socket buffer. */
@@ -31,9 +34,14 @@ final class DeliveryPermits {
   /** Above the keys of one replica that have pending entries. The oldest is forgotten. */
   private static final int MAX_UNANSWERED_KEY_COUNT = 1 << 14;
 
+  /** A large message leaves this much of the memory for small ones. */
+  private static final long MAX_SURPLUS_BYTES = 1 << 20;
+
   private final Scheduler scheduler;
   private final MemoryBudget.Account account;
   private final int maxCount;
+  private final int maxOverflowCount;
+  private final AttemptsInFlight attempts;
   private final Map<String, Grant> grantsByKey = new HashMap<>();
   private final Map<String, Integer> messageBytesByWaitingKey = new LinkedHashMap<>();
   private final Set<String> unansweredKeys = new LinkedHashSet<>();
@@ -46,7 +54,17 @@ final class DeliveryPermits {
 
   private record Grant(MemoryBudget.Reservation memory, Scheduler.Cancellable timeout) {}
 
+  /** The permit of one attempt. {@code releaser} frees it, and must run once. */
+  record Permit(Runnable answerRecorder, Runnable releaser) {}
+
   DeliveryPermits(Scheduler scheduler, MemoryBudget.Account account, int maxCount) {
+    this(scheduler, account, maxCount, /* maxOverflowCount= */ 0);
+  }
+
+  DeliveryPermits(
+      Scheduler scheduler, MemoryBudget.Account account, int maxCount, int maxOverflowCount) {
+    this.maxOverflowCount = maxOverflowCount;
+    attempts = new AttemptsInFlight(scheduler);
     this.scheduler = scheduler;
     this.account = account;
     this.maxCount = maxCount;
@@ -69,7 +87,7 @@ final class DeliveryPermits {
         return false;
       }
     }
-    return tryGrant(key);
+    return tryGrant(key, countPermits());
   }
 
   /** Returns the waiting key that gets a grant, or null. Drops those that no longer wait. */
@@ -80,26 +98,71 @@ final class DeliveryPermits {
             && usedCountsByKey.keySet().containsAll(messageBytesByWaitingKey.keySet());
     String key = isUnansweredFirst ? grantNext(messageBytesByUnansweredKey, isWaiting) : null;
     key = key != null ? key : grantNext(messageBytesByWaitingKey, isWaiting);
-    return key != null ? key : grantNext(messageBytesByUnansweredKey, isWaiting);
+    key = key != null ? key : grantNext(messageBytesByUnansweredKey, isWaiting);
+    return key != null ? key : grantProbe(isWaiting);
   }
 
   private @Nullable String grantNext(Map<String, Integer> queue, Predicate<String> isWaiting) {
-    Iterator<String> waitingKeys = queue.keySet().iterator();
-    while (usedCount < maxCount && waitingKeys.hasNext()) {
-      String key = waitingKeys.next();
+    long permitCount = countPermits();
+    int refusedBytes = Integer.MAX_VALUE;
+    Iterator<Map.Entry<String, Integer>> waitingKeys = queue.entrySet().iterator();
+    while (usedCount < permitCount && waitingKeys.hasNext()) {
+      Map.Entry<String, Integer> waiting = waitingKeys.next();
+      String key = waiting.getKey();
+      int messageBytes = waiting.getValue();
       if (!isWaiting.test(key)) {
         waitingKeys.remove();
-      } else if (tryGrant(key)) {
+      } else if (messageBytes < refusedBytes / 2 && tryGrant(key, permitCount)) {
         return key;
       } else if (!usedCountsByKey.containsKey(key)) {
-        break;
+        // Much smaller messages may pass one whose memory is held by overdue attempts.
+        if (!attempts.isAnyOverdue() || unansweredKeys.contains(key)) {
+          break;
+        }
+        refusedBytes = Math.min(refusedBytes, messageBytes);
       }
     }
     return null;
   }
 
-  /** Uses the grant of {@code key}. Returns the action that frees the permit, to be run once. */
-  Runnable takePermit(String key) {
+  /**
+   * If all permits are held by overdue attempts, only a further one can show that the receiver
+   * answers. It goes to the newest key, which is the least likely to share their fault.
+   */
+  private @Nullable String grantProbe(Predicate<String> isWaiting) {
+    if (usedCount < countPermits()
+        || usedCount >= (long) maxCount + maxOverflowCount
+        || !grantsByKey.isEmpty()
+        || !attempts.isLatestOverdue()) {
+      return null;
+    }
+    String key =
+        messageBytesByWaitingKey.keySet().stream()
+            .filter(waitingKey -> !usedCountsByKey.containsKey(waitingKey))
+            .filter(isWaiting)
+            .reduce((older, newer) -> newer)
+            .orElse(null);
+    return key != null && tryGrant(key, usedCount + 1L) ? key : null;
+  }
+
+  private long countPermits() {
+    return (long) maxCount + Math.min(attempts.countOvertaken(), maxOverflowCount);
+  }
+
+  /** Uses the grant of {@code key}. */
+  Permit takePermit(String key) {
+    Runnable releaser = removeGrant(key);
+    AttemptsInFlight.Entry entry = attempts.addEntry();
+    return new Permit(
+        entry::recordAnswer,
+        () -> {
+          entry.remove();
+          releaser.run();
+        });
+  }
+
+  /** Returns the action that frees the permit of the grant, to be run once. */
+  private Runnable removeGrant(String key) {
     Grant grant = requireNonNull(grantsByKey.remove(key), "no grant");
     grant.timeout.cancel();
     return () -> {
@@ -141,20 +204,24 @@ final class DeliveryPermits {
 
   void cancelGrant(String key) {
     if (grantsByKey.containsKey(key)) {
-      takePermit(key).run();
+      removeGrant(key).run();
     }
   }
 
-  private boolean tryGrant(String key) {
+  private boolean tryGrant(String key, long permitCount) {
     long heapBytes = toHeapBytes(requireNonNull(selectQueue(key).get(key)));
     int keyPermitCount = usedCountsByKey.getOrDefault(key, 0);
     boolean mayUseReserve =
         usedCount == 0 || (keyPermitCount == 0 && !unansweredKeys.contains(key));
     MemoryBudget.Reservation memory = null;
     if (mayUseReserve) {
-      memory = usedCount < maxCount ? account.tryReserve(heapBytes) : null;
+      long surplusBytes = usedCount == 0 ? 0 : Math.min(heapBytes, MAX_SURPLUS_BYTES);
+      memory = usedCount < permitCount ? tryReserveMemory(heapBytes, surplusBytes) : null;
     } else if (hasUnreservedPermit(keyPermitCount)) {
-      memory = tryReserveMemory(heapBytes, keyPermitCount);
+      // A further permit must leave as much as its key uses, and a quarter of the capacity.
+      memory =
+          tryReserveMemory(
+              heapBytes, Math.max(heapBytes * keyPermitCount, account.getHeldBytes() / 3));
     }
     if (memory == null) {
       return false;
@@ -167,12 +234,8 @@ final class DeliveryPermits {
     return true;
   }
 
-  /**
-   * A further permit must leave as much as its key uses, and a quarter of the account's capacity.
-   */
-  private MemoryBudget.@Nullable Reservation tryReserveMemory(long heapBytes, int keyPermitCount) {
-    MemoryBudget.Reservation surplus =
-        account.tryReserve(Math.max(heapBytes * keyPermitCount, account.getHeldBytes() / 3));
+  private MemoryBudget.@Nullable Reservation tryReserveMemory(long heapBytes, long surplusBytes) {
+    MemoryBudget.Reservation surplus = account.tryReserve(surplusBytes);
     if (surplus == null) {
       return null;
     }

@@ -12,22 +12,36 @@ import java.util.function.Supplier;
  *
  * @param slowCommandNanos one run of at least this length is counted and logged
  * @param maxConcurrentDeliveries outbox attempts that one replica has in flight
+ * @param maxOverflowDeliveries further attempts, for as many that get no answer while others do
  */
 public record ExecutionSettings(
-    long slowCommandNanos, int maxConcurrentDeliveries, ClusterStatus cluster) {
+    long slowCommandNanos,
+    int maxConcurrentDeliveries,
+    int maxOverflowDeliveries,
+    ClusterStatus cluster) {
   public static final ExecutionSettings DEFAULT =
-      new ExecutionSettings(MILLISECONDS.toNanos(50), 256);
+      new ExecutionSettings(MILLISECONDS.toNanos(50), 256, 768);
 
   public ExecutionSettings(long slowCommandNanos, int maxConcurrentDeliveries) {
+    this(slowCommandNanos, maxConcurrentDeliveries, /* maxOverflowDeliveries= */ 0);
+  }
+
+  public ExecutionSettings(
+      long slowCommandNanos, int maxConcurrentDeliveries, int maxOverflowDeliveries) {
     this(
         slowCommandNanos,
         maxConcurrentDeliveries,
+        maxOverflowDeliveries,
         new ClusterStatus(ClusterRecord::getDefaultInstance, () -> FeatureLevel.LATEST));
   }
 
   /** Returns the settings of each of {@code engineCount} engines that share these limits. */
   public ExecutionSettings divideLimits(int engineCount) {
-    return new ExecutionSettings(slowCommandNanos, maxConcurrentDeliveries / engineCount, cluster);
+    return new ExecutionSettings(
+        slowCommandNanos,
+        maxConcurrentDeliveries / engineCount,
+        maxOverflowDeliveries / engineCount,
+        cluster);
   }
 
   public ExecutionSettings withClusterRecord(Supplier<ClusterRecord> supplier) {
@@ -39,6 +53,7 @@ public record ExecutionSettings(
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
+        maxOverflowDeliveries,
         new ClusterStatus(supplier, isLossEpochCurrent, cluster.featureLevel(), new CausalFloor()));
   }
 
@@ -46,6 +61,7 @@ public record ExecutionSettings(
     return new ExecutionSettings(
         slowCommandNanos,
         maxConcurrentDeliveries,
+        maxOverflowDeliveries,
         new ClusterStatus(
             cluster.clusterRecord(),
             cluster.isLossEpochCurrent(),

@@ -195,7 +195,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
     private final Attempt attempt;
     private final Submitter submitter;
     private final Lane lane;
-    private final Runnable permitRelease;
+    private final DeliveryPermits.Permit permit;
     private final ReceiverPermits.@Nullable Permit receiverPermit;
     private final Duration timeout;
     private Scheduler.Cancellable timeoutTimer;
@@ -218,7 +218,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       this.attempt = attempt;
       this.submitter = submitter;
       this.lane = lane;
-      permitRelease = lane.permits.takePermit(attempt.key());
+      permit = lane.permits.takePermit(attempt.key());
       receiverPermit =
           attempt.entry().getOutbox().equals(MessageTable.OUTBOX_NAME)
               ? receiverPermits.takePermit(MessageWindow.getReceiverId(attempt.id()))
@@ -284,6 +284,9 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
 
     private void recordAttempt(boolean hasFailed) {
       lane.permits.recordAttempt(attempt.key(), hasFailed);
+      if (!hasFailed) {
+        permit.answerRecorder().run();
+      }
       if (receiverPermit != null) {
         receiverPermit.recordAttempt(hasFailed);
       }
@@ -397,7 +400,7 @@ final class OutboxDispatcher implements OperationRunner.Deliveries {
       if (!released) {
         released = true;
         attempts.remove(this);
-        permitRelease.run();
+        permit.releaser().run();
         if (receiverPermit != null) {
           receiverPermit.release();
         }

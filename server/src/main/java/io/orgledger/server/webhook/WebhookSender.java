@@ -61,7 +61,7 @@ public final class WebhookSender implements WebhookHandler, AutoCloseable {
   private static final int LATE_ANSWER_TIMEOUT_MILLIS = 300_000;
 
   /** One for each attempt that the two outboxes have in flight. */
-  private static final int MAX_CONNECTION_COUNT = 2 * 256;
+  private static final int MAX_CONNECTION_COUNT = 2 * 1024;
 
   /** In addition to {@link #MAX_CONNECTION_COUNT}, so that they never delay a new attempt. */
   private static final int MAX_LATE_CONNECTION_COUNT = 256;
