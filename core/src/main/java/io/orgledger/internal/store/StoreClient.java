@@ -383,7 +383,7 @@ public final class StoreClient {
         onDenied);
   }
 
-  /** Lists one page; a null {@code token} starts a listing. */
+  /** Lists one page, which is empty only at the end; a null {@code token} starts a listing. */
   public void listPage(String prefix, @Nullable String token, Consumer<Listed> callback) {
     listPage(prefix, token, 0, callback, null);
   }
@@ -401,7 +401,12 @@ public final class StoreClient {
             result -> {
               shared.getBudget(prefix).recordResult(result);
               if (result instanceof Listed page) {
-                callback.accept(page);
+                if (page.names().isEmpty() && page.continuationToken() != null) {
+                  onListingContinued.run();
+                  listPage(prefix, page.continuationToken(), 0, callback, onDenied);
+                } else {
+                  callback.accept(page);
+                }
               } else if (onDenied != null && needsOperator(result)) {
                 onDenied.run();
               } else {

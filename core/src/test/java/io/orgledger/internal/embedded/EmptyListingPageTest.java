@@ -3,7 +3,6 @@ package io.orgledger.internal.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.placement.View;
@@ -27,7 +26,6 @@ class EmptyListingPageTest {
   private static final String PAUSED_KEY_COUNT = "paused_imported_keys";
 
   @Test
-  @ExpectedFailure(message = PAUSED_KEY_COUNT)
   void countsPausedImportAfterEmptyFirstPage() {
     var scheduler = new ManualScheduler();
     var metrics = new Metrics();
