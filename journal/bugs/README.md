@@ -322,6 +322,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`promote` hung with both clusters down if the primary failed in part](fixed/operations/partial-outage-hangs-promotion.md)
 - [A deleted interval object passed the check before the fence](fixed/operations/deleted-interval-passes-check.md)
 - [No flag finished a promotion whose fence met a damaged slot](fixed/operations/damaged-slot-blocks-promotion.md)
+- [An empty first page of a listing hid paused imports](fixed/operations/empty-page-hides-paused-imports.md)
 - [No alert fired while all replicas were down](fixed/operations/no-alert-for-outage.md)
 - [No alert fired while an invoice job failed](fixed/operations/no-alert-for-failing-job.md)
 - [A deleted due marker of the standby stopped a job after `lossless true`](fixed/operations/deleted-due-marker-stops-job.md)
@@ -453,6 +454,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A survivor took over more keys than its heap fits](fixed/ownership/takeovers-ignore-heap.md)
 - [A damaged leaf of the due index stopped its partition's jobs silently](fixed/ownership/damaged-index-leaf-stops-jobs.md)
 - [The damaged root of a dead replica stopped the jobs of intact idle keys](fixed/ownership/damaged-root-stops-idle-jobs.md)
+- [A due marker was deleted before any log listed its key](fixed/ownership/due-marker-deleted-before-acquire.md)
 - [A damaged partition of the due index stopped its jobs](fixed/ownership/damaged-due-index.md)
 - [In a quick deploy, a write could wait over a second at its key's target](fixed/ownership/write-waits-at-target.md)
 - [After an early end, a holder listed its round twice, and its erasures stalled](fixed/ownership/early-end-lists-round-twice.md)

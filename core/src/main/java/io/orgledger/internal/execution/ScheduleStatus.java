@@ -15,11 +15,13 @@ public enum ScheduleStatus {
   /** Paused by format 1, whose due time does not show the pause to a holder. */
   PAUSED_UNCOUNTED;
 
+  public static final String QUERY_NAME = "orgledger:schedule-status";
+
   /** Every replica has registered it. Its result is an ordinal, so new constants go last. */
   @SuppressWarnings("EnumOrdinal")
   public static final Query<Empty, ScheduleStatus> QUERY =
       Query.of(
-          "orgledger:schedule-status",
+          QUERY_NAME,
           1,
           Codec.EMPTY,
           Codec.of(status -> new byte[] {(byte) status.ordinal()}, bytes -> values()[bytes[0]]),

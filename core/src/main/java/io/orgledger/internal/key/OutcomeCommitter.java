@@ -7,6 +7,7 @@ import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.execution.OperationRunner.Completed;
+import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.log.EarlyConfirmation;
 import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
@@ -101,13 +102,25 @@ final class OutcomeCommitter {
       router.completeCall(call, ErrorResponses.OVERLOADED);
     } else {
       long version = listing.getVersion();
-      Runnable onOpen = () -> listing.runAfterSave(version, answer);
+      Runnable onSaved =
+          call != null && call.request.getOperation().equals(ScheduleStatus.QUERY_NAME)
+              ? () -> runAfterRegionalAcquire(listing, answer)
+              : answer;
+      Runnable onOpen = () -> listing.runAfterSave(version, onSaved);
       EarlyConfirmation confirmation = findConfirmation(listing, call);
       if (confirmation != null) {
         confirmation.whenConfirmed(onOpen);
       } else {
         log.confirmOpen(onOpen);
       }
+    }
+  }
+
+  /** Whoever reads a key's schedule status deletes its marker, since a log now lists the key. */
+  private void runAfterRegionalAcquire(LogKeyEntry listing, Runnable callback) {
+    listing.runAfterAcquire(() -> log.runAfterRegionalSave(ATTEMPT_ROOT_DELAY_NANOS, callback));
+    if (!listing.isAcquireSaved()) {
+      log.commitImmediately();
     }
   }
 

@@ -9,7 +9,6 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.QueryResult;
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.due.DueIndex;
 import io.orgledger.internal.execution.Messages;
@@ -109,7 +108,6 @@ class IdleJobFaultTest {
   }
 
   @Test
-  @ExpectedFailure(message = WAITING_KEYS)
   void runsJobOfImportedKeyWhoseFirstHolderCrashesBeforeItsAcquire() {
     assertImportedJobRunsAfterCrash(StoreFault.TIME_OUT);
   }
