@@ -23,12 +23,16 @@ byte attempts[MESSAGE_COUNT], answers[MESSAGE_COUNT];
 /* The receiver. */
 byte known_completed, receipts[MESSAGE_COUNT], credited;
 
+/* The messages that have had a second attempt, and those whose first attempt has a saved rejection in place of a receipt. */
+byte retried, first_rejected;
+
 /* The message of the receiver's last write, plus one; 0 if that write had none. */
 byte last_received;
 
 inline start_attempt(sequence) {
   d_step {
     pending & BIT(sequence);
+    retried = retried | (attempts[sequence] -> BIT(sequence) : 0);
 #ifdef MUTANT_ATTEMPT_COMPLETES_EARLIER_MESSAGES
     attempts[sequence] = attempts[sequence] | BIT(BIT(sequence) - 1)
 #else
@@ -40,7 +44,11 @@ inline start_attempt(sequence) {
 
 inline complete_message(sequence, outcome) {
   d_step {
-    (pending & BIT(sequence)) && (answers[sequence] & outcome);
+#ifdef MUTANT_FIRST_REJECTION_COVERS_LATER_ATTEMPTS
+    (pending & BIT(sequence)) && ((answers[sequence] & outcome) || (outcome == REJECTED && (first_rejected & BIT(sequence))));
+#else
+    (pending & BIT(sequence)) && ((answers[sequence] & outcome) || (outcome == REJECTED && (first_rejected & ~retried & BIT(sequence))));
+#endif
     pending = pending & ~BIT(sequence);
     if
     :: outcome == APPLIED -> completed = completed | BIT(sequence)
@@ -49,9 +57,17 @@ inline complete_message(sequence, outcome) {
   }
 }
 
+/* A receiver without entries has no receipts. */
+inline reject_first_attempt(sequence) {
+  d_step {
+    attempts[sequence] && known_completed == 0 && receipts[0] + receipts[1] + receipts[2] == NONE;
+    first_rejected = first_rejected | BIT(sequence)
+  }
+}
+
 inline receive_message(sequence, reported, outcome) {
   d_step {
-    attempts[sequence] & BIT(reported);
+    (attempts[sequence] & BIT(reported)) && !(first_rejected & ~retried & BIT(sequence));
     if
     :: receipts[sequence] != NONE -> answers[sequence] = answers[sequence] | receipts[sequence]
 #ifndef MUTANT_STALE_ATTEMPT_IS_APPLIED
@@ -82,6 +98,7 @@ active [MESSAGE_COUNT] proctype message() {
   do
   :: d_step { sent_count == _pid; sent_count++; pending = pending | BIT(_pid); debited = debited | BIT(_pid) }
   :: start_attempt(_pid)
+  :: reject_first_attempt(_pid)
   :: complete_message(_pid, APPLIED)
   :: complete_message(_pid, REJECTED)
   :: receive_message(_pid, 0, APPLIED)

@@ -542,6 +542,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After one crash, a busy pair's transfers were credited at one in 30 s](fixed/time/busy-pair-stalls.md)
 - [One failing refund stopped the transfers to its receiver after 1,023](fixed/time/failing-message-blocks-pair.md)
 - [One stalled receiver delayed all other transfers by 30 s](fixed/time/stalled-receiver-delays-messages.md)
+- [A refunded transfer created its receiver](fixed/time/refund-creates-receiver.md)
 - [A pending message ignored the alias of its renamed command](fixed/time/message-ignores-alias.md)
 - [One wrong clock rejected a valid message for good](fixed/time/wrong-clock-rejects-message.md)
 - [Timers stopped on keys whose checkpoint was abandoned](fixed/time/abandoned-checkpoint-stops-timers.md)

@@ -46,7 +46,6 @@ Seeds 1 to 400 of `MessageSimulation` passed, and 118 fresh ones with the final 
 
 - The simulator checks the sum in exports and promoted standbys, but does not start a fleet on them. `TransferExportTest` does that for one export. The acceptance test sends no transfers.
 - The debit's commit could also count the first attempt, which would save one of the four.
-- A rejected credit creates its receiver, so a misspelled organization is listed afterwards, and cannot be imported.
 - The holder's crash delays a running attempt by its timeout of 5 s.
 - No command discards a message that stays pending.
 - Not timed on an organization with 10 million events, or for the erasure of one with 100,000 senders.

@@ -30,8 +30,19 @@ class ImportLevelTest extends RestoreFixture {
         "{'operations':[{'type':'put','name':'credit','value':9}]}");
     sendWrite(
         "POST",
+        "/v1/orgs/payee/transactions",
+        "{'operations':[{'type':'put','name':'credit','value':0}]}");
+    sendWrite(
+        "POST",
         "/v1/transfers",
         "{'from':{'org':'payer','name':'credit'},'to':{'org':'payee','name':'credit'},'amount':5}");
+    TestDeployment.waitUntil(
+        () ->
+            source
+                .requestJson("GET", "/v1/orgs/payer/transfers/1", "")
+                .path("status")
+                .asText()
+                .equals("completed"));
     source.stopReplica();
     exportSource();
     try (var loop = new EventLoop(Throwable::printStackTrace)) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.webhook.WebhookHandler;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -32,6 +33,11 @@ class TransferExportTest {
       putBalance(source, "payee", "0");
       // The first transfer has its rejection, but cannot be refunded. The second has no attempt.
       postAction(source, "/v1/orgs/payer/pause", "");
+      // A receiver stores a receipt of the first attempt only if it has an entry.
+      postAction(
+          source,
+          "/v1/orgs/late/transactions",
+          "{'operations':[{'type':'put','name':'other','value':1}]}");
       sendTransfer(source, "late", 1);
       putBalance(source, "payer", "'text'");
       postAction(source, "/v1/orgs/payer/resume", "");
@@ -60,6 +66,25 @@ class TransferExportTest {
       assertThat(getTransfer(target, 1).get("status").asText()).isEqualTo("refunded");
       assertThat(getBalance(target, "payer")).isEqualTo("8");
       assertThat(getBalance(target, "late")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void importsOrganizationAfterTransferToItWasRefunded() throws Exception {
+    Path file = directory.resolve("migration.jsonl");
+    Files.writeString(file, "{\"org\":\"late\",\"entries\":{\"credit\":5}}\n");
+    try (var deployment = new TestDeployment(directory.resolve("source"))) {
+      startReplica(deployment);
+      putBalance(deployment, "payer", "10");
+      sendTransfer(deployment, "late", 1);
+      waitUntil(() -> getTransfer(deployment, 1).path("status").asText().equals("refunded"));
+
+      expectJson(0, deployment.runCommand("import", "--json", file.toString()));
+      sendTransfer(deployment, "late", 2);
+      waitUntil(() -> getTransfer(deployment, 2).path("status").asText().equals("completed"));
+
+      assertThat(getBalance(deployment, "late")).isEqualTo("7");
+      assertThat(getBalance(deployment, "payer")).isEqualTo("8");
     }
   }
 

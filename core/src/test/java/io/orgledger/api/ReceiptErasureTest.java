@@ -43,6 +43,8 @@ class ReceiptErasureTest {
           Codec.EMPTY,
           Codec.STRING,
           (transaction, none) -> transaction.send(RECEIVER, rejectMessage, none));
+  private final Command<Empty, Long> putEntry =
+      Command.of("put", 1, Codec.EMPTY, Codec.LONG, (transaction, none) -> transaction.add("n", 1));
   private final Command<Empty, Empty> eraseKey =
       Command.of(
           "erase",
@@ -62,6 +64,7 @@ class ReceiptErasureTest {
         Application.newBuilder()
             .addCommand(sendMessage)
             .addCommand(eraseKey)
+            .addCommand(putEntry)
             .addMessage(
                 rejectMessage,
                 (transaction, key, input, code) -> {
@@ -72,6 +75,13 @@ class ReceiptErasureTest {
             .build();
     try (InMemoryCluster cluster = InMemoryCluster.start(application, 1)) {
       Replica replica = cluster.getReplica(0);
+      // A receiver stores a receipt of the first attempt only if it has an entry.
+      assertThat(
+              submitWithRetries(
+                      replica, Write.of(RECEIVER, RequestId.random(), putEntry, Empty.INSTANCE))
+                  .join()
+                  .isSaved())
+          .isTrue();
       for (int start = 0; start < SENDER_COUNT; start += BATCH_SIZE) {
         IntStream.range(start, start + BATCH_SIZE)
             .mapToObj(

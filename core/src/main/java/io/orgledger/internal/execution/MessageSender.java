@@ -5,6 +5,7 @@ import io.orgledger.internal.execution.OutboxQueues.Front;
 import io.orgledger.internal.proto.MessageAttempt;
 import io.orgledger.internal.proto.StoredOutboxEntry;
 import io.orgledger.internal.state.KeyState;
+import io.orgledger.internal.store.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ final class MessageSender {
     if (header == null || attempt == null) {
       dispatcher.cancelGrant(transaction.getKey(), entry);
       return null;
+    }
+    // A holder of release 0.3.0 would take the rejection of a first attempt for a receipt.
+    if (attempt.entry().getAttemptCount() == 1
+        && transaction.getFeatureLevel() >= FeatureLevel.LEVEL_4.getNumber()) {
+      header = header.toBuilder().setIsFirst(true).build();
     }
     Submitter ordered = new CausalFloor().orderWritesAfter(state.getChangeTime(), submitter);
     return dispatcher.reserve(

@@ -1,5 +1,6 @@
 package io.orgledger.internal.execution;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -9,12 +10,14 @@ import io.orgledger.api.Command;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.Namespace;
 import io.orgledger.api.Outbox;
+import io.orgledger.api.OutboxEntry;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.page.Direction;
 import io.orgledger.internal.proto.MessageAttempt;
 import io.orgledger.internal.proto.MessageReceipt;
 import io.orgledger.internal.proto.MessageReceipts;
@@ -31,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * each message once, and stores the outcome as a receipt, which answers every later attempt. It
  * drops a receipt once an attempt shows that the sender has completed that message. The sender's
  * {@link MessageWindow} bounds the others.
+ *
+ * <p>A receipt would create a receiver that has no entry. Such a key therefore saves the rejection
+ * of a first attempt under its request id, and stays vacant. That completes the message only if no
+ * further attempt has started.
  */
 final class MessageTransitions {
   /** A message is never parked: its sender may have given up an amount. */
@@ -42,6 +49,9 @@ final class MessageTransitions {
           /* maxAge= */ Duration.ofDays(36_500));
 
   private static final long SUBMIT_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** The code of that saved rejection, whose message is the code of the command's rejection. */
+  static final String FIRST_ATTEMPT_REJECTED = "orgledger.first_attempt_rejected";
 
   final Command<MessageAttempt, MessageReceipt> receiveCommand =
       Command.of(
@@ -89,7 +99,9 @@ final class MessageTransitions {
       MessageAttempt attempt =
           header.toBuilder().setSenderKey(senderKey).setMessage(message).build();
       RandomGenerator random = scheduler.getRandom();
-      var requestId = new RequestId(random.nextLong(), random.nextInt(), null);
+      // With a timestamp, a delayed copy is refused also after its saved rejection has expired.
+      Long timestampMillis = header.getIsFirst() ? scheduler.getWallMillis() : null;
+      var requestId = new RequestId(random.nextLong(), random.nextInt(), timestampMillis);
       submitter.submit(
           Messages.encodeWrite(
               Write.of(message.getReceiverKey(), requestId, receiveCommand, attempt)),
@@ -102,6 +114,14 @@ final class MessageTransitions {
             MessageReceipt receipt = result.value();
             if (receipt != null) {
               onAnswer.accept(receipt.toByteString());
+            } else if (response.getRejected()
+                && response.getErrorCode().equals(FIRST_ATTEMPT_REJECTED)) {
+              onAnswer.accept(
+                  MessageReceipt.newBuilder()
+                      .setRejectionCode(response.getErrorMessage())
+                      .setCoversOnlyFirstAttempt(true)
+                      .build()
+                      .toByteString());
             } else {
               onError.accept(result.errorCode() + ": " + result.errorMessage());
             }
@@ -109,7 +129,7 @@ final class MessageTransitions {
     };
   }
 
-  /** A rejection that this command throws is not saved, and so fails only the attempt. */
+  /** A rejection that this command throws decides only the attempt. */
   private MessageReceipt receiveMessage(Transaction publicTransaction, MessageAttempt attempt) {
     var transaction = (StateTransaction) publicTransaction;
     StoredMessage message = attempt.getMessage();
@@ -146,11 +166,23 @@ final class MessageTransitions {
     }
     String rejectionCode = runCommand(transaction, findBinding(transaction, message), message);
     if (rejectionCode != null) {
+      if (attempt.getIsFirst() && wasEmpty(transaction)) {
+        throw new RejectedException(FIRST_ATTEMPT_REJECTED, rejectionCode);
+      }
       receipt.setRejectionCode(rejectionCode);
     }
     MessageTable.putReceipts(
         transaction, attempt.getSenderKey(), next.addReceipts(receipt).build());
     return receipt.build();
+  }
+
+  private static boolean wasEmpty(StateTransaction transaction) {
+    return readPrevious(transaction).overlay.scan("", null, Direction.ASCENDING, 1).isEmpty();
+  }
+
+  /** Returns a view without the changes of {@code transaction}. */
+  private static StateReader readPrevious(StateTransaction transaction) {
+    return transaction.restartTransaction(transaction.overlay.pins);
   }
 
   private static @Nullable MessageReceipt findReceipt(MessageReceipts receipts, long sequence) {
@@ -189,6 +221,12 @@ final class MessageTransitions {
 
   private void completeMessage(
       Transaction transaction, String id, StoredMessage message, MessageReceipt receipt) {
+    if (receipt.getCoversOnlyFirstAttempt()) {
+      OutboxEntry entry = readPrevious((StateTransaction) transaction).findPendingMessage(id);
+      if (requireNonNull(entry).attemptCount() > 1) {
+        throw new RejectedException(ErrorCodes.UNAVAILABLE, "a later attempt may be applied");
+      }
+    }
     MessageTable.recordWrite((StateTransaction) transaction);
     runCompletion(transaction, findBinding(transaction, message), message, receipt);
   }

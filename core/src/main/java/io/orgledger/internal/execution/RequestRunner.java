@@ -268,7 +268,9 @@ final class RequestRunner {
         }
       }
       // Nobody retries the library's own requests after a rejection.
-      if (command.isReserved() || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
+      boolean isOwnRequest =
+          command.isReserved() && !MessageTransitions.FIRST_ATTEMPT_REJECTED.equals(e.getCode());
+      if (isOwnRequest || !ErrorCodes.isSavedRejection(Writes.truncateError(e.getCode()))) {
         throw e;
       }
       result = SavedRejections.applyRejection(state, request, storedRound, e, transaction.time);

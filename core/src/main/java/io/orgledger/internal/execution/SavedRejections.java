@@ -35,8 +35,10 @@ final class SavedRejections {
         new CapturedChange.Origin(
             request.getOperation(),
             request.getOperationVersion(),
-            // An erasure may have overtaken the plan, which has the erased values.
+            // An erasure may have overtaken the plan, which has the erased values. A message has
+            // its sender's content, which no erasure of that key would remove here.
             ErrorCodes.STALE_PLAN.equals(rejection.getCode())
+                    || MessageTransitions.FIRST_ATTEMPT_REJECTED.equals(rejection.getCode())
                 ? ByteString.EMPTY
                 : request.getInput(),
             request,
