@@ -5,7 +5,6 @@ import static io.orgledger.server.ApiClient.formatEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.server.ApiClient.Answer;
 import java.time.Instant;
 import java.util.Base64;
