@@ -4,7 +4,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
-- [Wrong past reads, and content that outlasts an erasure (open)](open/past-reads-and-erased-content.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
 - [One log that closes no time blocks all erasures (open)](open/stalled-log-blocks-erasures.md)
@@ -302,6 +301,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [One saved write before a restore made it repeat invoice numbers](fixed/operations/write-before-restore-repeats-numbers.md)
 - [An import wrote tiers and messages into a cluster at feature level 2](fixed/operations/import-ignores-feature-level.md)
 - [`promote` replaced a healthy primary, and lost acknowledged writes](fixed/operations/promote-infers-lost-primary.md)
+- [An export forgot that a loss may have dropped a delivery attempt](fixed/operations/export-forgets-lost-attempts.md)
 - [A promotion without the primary lost an import from before its cut](fixed/operations/lossy-promotion-loses-import.md)
 - [A backlog of records starved a standby's first copy](fixed/operations/backlog-starves-first-copy.md)
 - [A standby that was created again blocked webhooks and erasures](fixed/operations/recreated-standby-blocks-primary.md)
@@ -469,6 +469,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The feed accepted the cursor of another cluster, and a change export refused that of a predecessor](fixed/state/feed-accepts-foreign-cursor.md)
 - [After an incomplete promotion the history had versions twice, and a read never ended](fixed/state/incomplete-promotion-corrupts-history.md)
 - [Checkpoints made a scan pin the deleted leaves again](fixed/state/checkpoints-repin-deleted-leaves.md)
+- [A receiver with over 16 MiB of receipts could not be erased](fixed/state/receipts-block-erasure.md)
+- [An erased request's hash stayed in the bucket](fixed/state/erased-hash-stays-in-bucket.md)
 - [A transaction with 1,000 conditions on values of 2 to 32 KiB got a saved 422](fixed/state/conditions-pin-leaves.md)
 - [One damaged object blocked the erasures of other keys](fixed/state/damage-blocks-erasures.md)
 - [Timed-out waits for memory stayed queued](fixed/state/expired-memory-waiters.md)

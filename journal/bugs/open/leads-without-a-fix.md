@@ -34,3 +34,7 @@ All of that client's writes were saved, and its latency was normal 2 s after the
 which [rule 20](../../decisions/commit/late-put-after-erasure.md) covers (`ErasureScenarioTest.rejectsPutOfPausedHolderAfterCompletion`).
 
 **Only an erasure or the retirement deletes a trimmed log's earlier runs.** That costs storage, and breaks no promise. An erasure deletes them before it completes (`trim.pml`), and `fsck` lists them as `unreferenced`.
+
+**A log's sweeper remembers each tombstone.** An open log has tombstones only for unresolved puts and for the fences of its group's dead logs. The set is no larger than the listing that each sweep holds anyway.
+
+**Two concurrent declarations of destroyed buckets need no `--accept-data-loss`.** Both can be stored, but a seal drops writes only after a root that such a command has named.

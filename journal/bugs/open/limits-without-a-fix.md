@@ -34,6 +34,14 @@ gives each replica the answers of a history in which it is the only holder. Dete
 **Peer keys before a rotation.** A process proves its right to join by writing its public key to the bucket. The store tells nobody when those credentials are revoked, so peers cannot learn of it. A new proof
 for each connection would not end open connections, and would stop reconnects in a store outage; an expiry only shortens the time. Revocation therefore needs a signal, which is [the rotation](../../decisions/membership/peer-keys.md).
 
+**Periodic rotation** was considered for that, and not built. It only bounds the access by its period, and each rotation makes every pair of peers verify each other again, which is measured only for six replicas. An operator can already run `rotate-peer-keys` on a timer.
+
+**Tokens without TLS.** A caller verifies a server only with a certificate that the operator supplies, so no default can encrypt for it. A rolling change needs ports that accept both forms, and peers that retry without TLS, where an attacker on the path can force that retry. It would need a flag for the time of the change, which is a new feature.
+
+**Erasures in an export of 0.1.0.** That release stored no erasure in an export, so a result before one equals a result after one. `Format1ResultFilterTest` has both executions.
+
+**An erasure that waits for a message, a listing or a standby.** `pending` is the true status in each case. A pending message may already be credited, so only its receiver can say whether to refund it. Without a LIST, no holder can find the pages of failed uploads, or the members whose logs it must purge, and [withdrawing such a replica failed](../fixed/http/denied-listing-blocks-erasures.md). A standby without `replicate` still has the content. `replicate --detach` ends that wait.
+
 **Refusals at capacity.** If requests arrive faster than a replica completes them, or keys outnumber its heap, the excess must be refused, time out, or exhaust the heap. Only the refusal tells the caller that nothing
 was applied, and leaves the other keys served.
 

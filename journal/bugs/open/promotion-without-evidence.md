@@ -9,4 +9,4 @@ Independent testers and developers, all models, found these. Each argument gives
 | A late head put of 0.3.0 | That process reads nothing more before its put, and the put is valid | None: its code cannot change | None |
 | An effect without its cause, through another process | That process gets a request without a causal time, as from any caller | Delaying every internal outbox until the cut has its write costs 10 s for each delivery, and stops them with `replicate`. Passing the time needs a new field in the HTTP API and in each handler | None |
 
-`promote` also reads no file of the standby's history, which a tester showed with deleted and truncated files. The history can have terabytes, so that is left to `fsck`.
+A tester showed `lossless true` with deleted and truncated files of the standby's history. With the primary, `promote` now lists those files before the fence (`VerifiedPromotionScenarioTest.refusesDeletedFileOfStandbyHistoryBeforeFence`). Their content and the large records are left to `fsck`, since the history can have terabytes.

@@ -6,7 +6,7 @@
 
 **Fix.** `IdReader` treats an erased record as one that was imported without content, so only its timestamp is compared. If an id has several records, the lookup is repeated without the hash, which would otherwise select among them. Scans, and so exports, give no hash.
 
-**Not changed.** Id pages keep the hash until the id expires, which the manual lists among what an erasure keeps. Removing it would rewrite every id page of the key, and not only those with results.
+Id pages kept the hash at first, and [now lose it](../state/erased-hash-stays-in-bucket.md).
 
 **Cost.** A new request that reuses an erased id and its timestamp is answered as a retry. It was never applied, but `id_conflict` said so.
 

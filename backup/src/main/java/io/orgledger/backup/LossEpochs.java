@@ -1,8 +1,10 @@
 package io.orgledger.backup;
 
+import io.orgledger.api.OutboxEntry;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.LossEpoch;
 
 /**
  * The losses of saved writes that an export passes on, so that a planned move continues each
@@ -10,10 +12,12 @@ import io.orgledger.internal.store.FeatureLevelStore;
  *
  * @param clusterMillis applies to every organization; one with a later loss states its own
  * @param omittedOrgMillis applies to the organizations that no restore has created
+ * @param lostAttemptsMillis an outbox entry up to this time may have had an unrecorded attempt
  * @param hasUndoneVersions whether the export may have the writes that restores have undone
  */
-public record LossEpochs(long clusterMillis, long omittedOrgMillis, boolean hasUndoneVersions) {
-  static final LossEpochs NONE = new LossEpochs(0, 0, /* hasUndoneVersions= */ false);
+public record LossEpochs(
+    long clusterMillis, long omittedOrgMillis, long lostAttemptsMillis, boolean hasUndoneVersions) {
+  static final LossEpochs NONE = new LossEpochs(0, 0, 0, /* hasUndoneVersions= */ false);
 
   /** Returns the losses of {@code cluster}. */
   public static LossEpochs ofCluster(ClusterRecord cluster) {
@@ -22,10 +26,35 @@ public record LossEpochs(long clusterMillis, long omittedOrgMillis, boolean hasU
         ? new LossEpochs(
             cluster.getLossyRestoreMillis(),
             cluster.getIncompleteImportMillis(),
+            LossEpoch.getLostAttemptsMillis(cluster),
             /* hasUndoneVersions= */ true)
         : new LossEpochs(
             cluster.getLastLossyImportMillis(),
             cluster.getIncompleteImportMillis(),
+            LossEpoch.getLostAttemptsMillis(cluster),
             /* hasUndoneVersions= */ false);
+  }
+
+  /**
+   * Returns {@code entry} with the start of its maximum age that this cluster would use. The
+   * importing cluster does not know of the loss, and would send it after the receiver has forgotten
+   * its id.
+   */
+  OutboxEntry includeLostAttempt(OutboxEntry entry) {
+    return lostAttemptsMillis == 0
+            || entry.attemptCount() > 0
+            || entry.firstAttemptTime() != null
+            || entry.enqueueTime().toEpochMilli() > lostAttemptsMillis
+        ? entry
+        : new OutboxEntry(
+            entry.id(),
+            entry.outboxName(),
+            entry.messageVersion(),
+            entry.message(),
+            entry.enqueueTime(),
+            entry.attemptCount(),
+            /* firstAttemptTime= */ entry.enqueueTime(),
+            entry.nextAttemptTime(),
+            entry.lastError());
   }
 }

@@ -102,7 +102,8 @@ final class SnapshotSpool implements KeyVisitor, Closeable {
 
   @Override
   public void onOutboxEntry(OutboxEntry entry) {
-    SnapshotFormat.putOutboxEntry(beginItem(entry.message().length), entry);
+    SnapshotFormat.putOutboxEntry(
+        beginItem(entry.message().length), losses.includeLostAttempt(entry));
     endItem(Count.OUTBOX_ENTRIES);
   }
 

@@ -2,7 +2,6 @@ package io.orgledger.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orgledger.harness.ExpectedFailure;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +56,6 @@ class ReceiptErasureTest {
           });
 
   @Test
-  @ExpectedFailure(message = "limit_exceeded")
   void erasesReceiverOfManySenders() throws InterruptedException {
     Set<String> completedSenders = ConcurrentHashMap.newKeySet();
     Application application =

@@ -155,6 +155,11 @@ class EntryOverlay implements StoredEntries {
     return writtenBytes;
   }
 
+  /** Omits up to {@code maxBytes} of the changes so far from {@link #getWrittenBytes}. */
+  void exemptWrittenBytes(long maxBytes) {
+    writtenBytes -= Math.min(writtenBytes, maxBytes);
+  }
+
   /** Deletions are free, so that any key can be made smaller. */
   private static long getSizeBytes(@Nullable Mutation mutation) {
     return mutation == null || mutation.value() == null

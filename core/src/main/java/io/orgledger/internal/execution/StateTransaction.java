@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a command. Its changes stay in the overlay until the caller applies them. */
 class StateTransaction extends StateReader implements Transaction {
+  /** What an erasure may keep beyond the limit of a write. Both stay below the store's 64 MiB. */
+  private static final long MAX_KEPT_RECEIPT_BYTES = 32 << 20;
+
   final TimeInterval time;
   List<Long> undoneRequestVersions = List.of();
   String requestedCommandName = "";
@@ -168,6 +171,7 @@ class StateTransaction extends StateReader implements Transaction {
     List<EntryTable.Row> messageRows = MessageTable.listRows(this);
     overlay.clear();
     messageRows.forEach(row -> overlay.set(row.storedName(), row.value()));
+    overlay.exemptWrittenBytes(MAX_KEPT_RECEIPT_BYTES);
     if (restorePause != null) {
       overlay.set(StoredNames.PAUSED, restorePause);
     }

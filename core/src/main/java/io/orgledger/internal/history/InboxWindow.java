@@ -2,6 +2,7 @@ package io.orgledger.internal.history;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.StandbyProgress;
@@ -9,7 +10,9 @@ import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +100,49 @@ public final class InboxWindow {
                   onIntact.run();
                 });
           });
+    }
+
+    /** Fails if a file of the standby's archive is absent. The content is left to fsck. */
+    public void checkArchiveFiles(
+        int partition, Runnable onIntact, Consumer<CopyFailure> onFailure) {
+      ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
+      StoredManifest.ofAbsent(partition)
+          .reload(
+              task,
+              archive ->
+                  task.<ChangeRun, List<ChangeFile>>mapAll(
+                      archive.manifest().getRunsList(),
+                      (run, onRead) -> archive.readFiles(task, run, onRead::accept),
+                      files ->
+                          task.store.listAll(
+                              HistoryNames.getPartitionPrefix(partition),
+                              listedNames -> {
+                                Set<String> absentNames = new TreeSet<>();
+                                files.stream()
+                                    .flatMap(List::stream)
+                                    .forEach(
+                                        file ->
+                                            absentNames.add(archive.getObjectName(file.getName())));
+                                listedNames.forEach(absentNames::remove);
+                                if (absentNames.isEmpty()) {
+                                  task.finish();
+                                  onIntact.run();
+                                } else {
+                                  // A replicator deletes a file only after it has replaced the
+                                  // manifest.
+                                  archive.reload(
+                                      task,
+                                      current ->
+                                          task.fail(
+                                              /* isStale= */ !Objects.equals(
+                                                  current.etag(), archive.etag()),
+                                              "object "
+                                                  + absentNames.iterator().next()
+                                                  + " of "
+                                                  + ARCHIVE_DESCRIPTION
+                                                  + ": absent"));
+                                }
+                              })));
     }
 
     /**

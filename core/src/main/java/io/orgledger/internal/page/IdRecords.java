@@ -2,6 +2,7 @@ package io.orgledger.internal.page;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.orgledger.api.SavedRequest;
 import io.orgledger.internal.base.WireBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -100,6 +101,13 @@ public final class IdRecords implements Page {
     reserve(1);
     System.arraycopy(source.bytes, index * SLOT_BYTES, bytes, count * SLOT_BYTES, SLOT_BYTES);
     count++;
+  }
+
+  /** Makes the last record that of an erased request. */
+  public void removeLastHash() {
+    if (getRequestHash(count - 1) != StoredRequest.UNDECIDED_EXPIRY_HASH) {
+      LONG.set(bytes, (count - 1) * SLOT_BYTES + HASH_OFFSET, SavedRequest.ANY_HASH);
+    }
   }
 
   /** Appends records of {@link #RECORD_BYTES}, which have no round and no submission tag. */

@@ -62,14 +62,14 @@ public final class IdCompactor {
   }
 
   /**
-   * Starts what the saved {@code layout} needs while permits last: the removal of results below
-   * {@code erasedVersion}, then merges, smallest first, then one partitioning by timestamp. No
-   * checkpoint may be running.
+   * Starts what the saved {@code layout} needs while permits last: the removal of results and
+   * hashes below {@code erasedVersion}, then merges, smallest first, then one partitioning by
+   * timestamp. No checkpoint may be running.
    */
   public void startMerges(long round, long erasedVersion, Layout layout) {
     List<IdRun> runs = layout.idRuns();
     for (IdRun run : runs) {
-      if (IdRunWriter.hasErasedResults(run, erasedVersion) && !isInput(run)) {
+      if (IdRunWriter.hasErasedContent(run, erasedVersion, pages) && !isInput(run)) {
         tryStartMerge(round, erasedVersion, List.of(run), IdMerge::writeSingleRun);
       }
     }

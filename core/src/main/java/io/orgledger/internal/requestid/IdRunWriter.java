@@ -16,6 +16,7 @@ import io.orgledger.internal.proto.IdFilter;
 import io.orgledger.internal.proto.IdRun;
 import io.orgledger.internal.proto.PageFrame;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -24,14 +25,15 @@ import java.util.function.Consumer;
 
 /**
  * Merges runs and sorted records into a new run. It holds one page of each input and of the output,
- * and returns to the event loop after each page. It omits the results of versions below {@code
- * erasedVersion}. A failed or cancelled writer deletes its pages.
+ * and returns to the event loop after each page. It omits the results and hashes of versions below
+ * {@code erasedVersion}. A failed or cancelled writer deletes its pages.
  */
 public final class IdRunWriter {
   private static final long EXHAUSTED = -1;
 
   private final String key;
   private final long erasedVersion;
+  private final long hashlessVersion;
   private final Scheduler scheduler;
   private final PageStore pages;
   private final StateSettings settings;
@@ -87,6 +89,8 @@ public final class IdRunWriter {
     this.onWritten = onWritten;
     this.onFailure = onFailure;
     this.run = IdRun.newBuilder().setRound(round);
+    hashlessVersion = erasesHashes(pages) ? erasedVersion : 0;
+    run.setHashlessVersion(hashlessVersion);
   }
 
   /** Adds an input. Inputs are added oldest first. */
@@ -137,6 +141,20 @@ public final class IdRunWriter {
   public static boolean hasErasedResults(IdRun run, long erasedVersion) {
     long firstVersion = run.hasFirstResultVersion() ? run.getFirstResultVersion() : 1;
     return firstVersion != 0 && firstVersion < erasedVersion;
+  }
+
+  /**
+   * Returns whether an erasure removes request hashes, which would confirm a guess of the content.
+   */
+  public static boolean erasesHashes(PageStore pages) {
+    return pages.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4);
+  }
+
+  /** Like {@link #hasErasedResults}, but also for hashes if {@link #erasesHashes} holds. */
+  public static boolean hasErasedContent(IdRun run, long erasedVersion, PageStore pages) {
+    return hasErasedResults(run, erasedVersion)
+        || (run.getHashlessVersion() < Math.min(erasedVersion, run.getLastVersion() + 1)
+            && erasesHashes(pages));
   }
 
   /** Writes the run, or fails at the first put after {@code isAbandoned} holds. */
@@ -220,6 +238,9 @@ public final class IdRunWriter {
       output.append(source, index);
     } else {
       output.appendWithoutResult(source, index);
+      if (version < hashlessVersion) {
+        output.removeLastHash();
+      }
       remainingBytes -= source.getSizeBytes(index) - IdRecords.RECORD_BYTES;
     }
   }

@@ -23,6 +23,29 @@ final class InboxCheck {
         onIntact);
   }
 
+  /** Ends the run of this process if the archive of one of its partitions lacks a file. */
+  void checkArchiveFiles(Runnable onIntact) {
+    ConcurrentTasks.runAll(
+        replication.scheduler,
+        replication.settings.partitions(),
+        InboxApplier.PARTITION_CONCURRENCY,
+        this::checkArchiveFiles,
+        onIntact);
+  }
+
+  private void checkArchiveFiles(int partition, Runnable onIntact) {
+    InboxApplier.createReader(replication)
+        .checkArchiveFiles(
+            partition,
+            onIntact,
+            failure ->
+                replication.handleFailure(
+                    "read partition " + partition + " of the standby's history",
+                    /* time= */ 0,
+                    failure,
+                    () -> checkArchiveFiles(partition, onIntact)));
+  }
+
   /** Checks that the inbox and the archive of {@code partition} are as far as its progress. */
   void checkManifests(int partition, Runnable onIntact, Consumer<String> onDamage) {
     InboxApplier.createReader(replication)

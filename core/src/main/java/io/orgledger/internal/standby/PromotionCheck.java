@@ -46,15 +46,19 @@ final class PromotionCheck {
     if (losses.discardsHistory()) {
       next.run();
     } else {
-      logs.listAllLogs(
-          (memberLogIds, orphanIds) -> {
-            if (orphanIds.isEmpty()) {
-              checkLogs(memberLogIds, next);
-            } else {
-              logs.failOnDeletedMember(orphanIds.get(0));
-            }
-          });
+      new InboxCheck(replication).checkArchiveFiles(() -> checkMembers(next));
     }
+  }
+
+  private void checkMembers(Runnable next) {
+    logs.listAllLogs(
+        (memberLogIds, orphanIds) -> {
+          if (orphanIds.isEmpty()) {
+            checkLogs(memberLogIds, next);
+          } else {
+            logs.failOnDeletedMember(orphanIds.get(0));
+          }
+        });
   }
 
   private void checkLogs(List<Long> logIds, Runnable next) {

@@ -36,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,7 @@ final class CheckpointWriter {
     scheduler.execute(
         (overflows && capture.idBytes() > limitBytes / 2)
                 || hasErasedResults()
+                || hasErasedHashes()
                 || hasStaleIds()
                 || marksExpiry
                 || capture.idFlushRequested()
@@ -198,6 +200,13 @@ final class CheckpointWriter {
 
   private boolean hasErasedResults() {
     return capture.ids().findFirstResultVersion() < capture.erasedVersion();
+  }
+
+  private boolean hasErasedHashes() {
+    return capture.erasedVersion() > 0
+        && IdRunWriter.erasesHashes(pages)
+        && IntStream.range(0, capture.idCount())
+            .anyMatch(index -> capture.ids().getVersion(index) < capture.erasedVersion());
   }
 
   /** Only ids in runs expire and are searched for collisions, so a quiet key flushes daily. */

@@ -1,5 +1,6 @@
 package io.orgledger.internal.state;
 
+import io.orgledger.internal.page.PageStore;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.ErasureMark;
 import io.orgledger.internal.proto.IdRun;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A checkpoint takes the content out of the head.
- *   <li>Merges, and the checkpoints that publish them, take the results out of the id runs.
+ *   <li>Merges, and the checkpoints that publish them, take the results and hashes out of the id
+ *       runs.
  *   <li>The holder has every log purged.
  *   <li>A checkpoint deletes all unreachable pages, and then records the completion.
  * </ol>
@@ -71,11 +73,12 @@ final class ErasureProgress {
   }
 
   /** Returns the version that logs must be purged up to, once {@code runs} are clean; else 0. */
-  long findVersionToPurge(List<IdRun> runs) {
+  long findVersionToPurge(List<IdRun> runs, PageStore pages) {
     return isPending()
             && !needsFirstCheckpoint()
             && purgedVersion < targetVersion
-            && runs.stream().noneMatch(run -> IdRunWriter.hasErasedResults(run, targetVersion))
+            && runs.stream()
+                .noneMatch(run -> IdRunWriter.hasErasedContent(run, targetVersion, pages))
         ? targetVersion
         : 0;
   }

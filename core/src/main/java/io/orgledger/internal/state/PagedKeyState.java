@@ -467,7 +467,7 @@ final class PagedKeyState implements KeyState {
     if (progress.needsFirstCheckpoint() || progress.getCompletableVersion() > 0) {
       return new SaveCheckpoint();
     }
-    long purgeVersion = progress.findVersionToPurge(layout.idRuns());
+    long purgeVersion = progress.findVersionToPurge(layout.idRuns(), pages);
     if (purgeVersion > 0) {
       return new PurgeLogs(purgeVersion, () -> progress.setPurgedVersion(purgeVersion));
     }

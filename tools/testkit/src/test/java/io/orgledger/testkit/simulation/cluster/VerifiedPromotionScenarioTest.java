@@ -178,6 +178,16 @@ class VerifiedPromotionScenarioTest {
   }
 
   @Test
+  void refusesDeletedFileOfStandbyHistoryBeforeFence() {
+    shipWrites(SHORT_APPLY_INTERVAL);
+    String name = scenario.damageStandbyObject(candidate -> candidate.matches("history/./\\d+/.*"));
+    scenario.standby.getObjects().remove(name);
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
+        .contains(name, "--discard-history", "The primary was not fenced");
+  }
+
+  @Test
   void refusesDeletedIntervalObjectBeforeFence() {
     assertDeletedIntervalRefused(name -> name.endsWith("/manifest"), SHIPPING_TIME);
   }
