@@ -419,6 +419,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: ownership
 
 - [A holder on a starved machine kept its keys for over 10 s](fixed/ownership/starved-holder-hands-off-slowly.md)
+- [A key with an unstarted reserved round waited for the recoverer](fixed/ownership/reserved-round-waits-for-recoverer.md)
 - [A key waited without a bound for a successor with a full heap](fixed/ownership/full-successor-drops-reserved-round.md)
 - [One saturated joiner kept the others empty](fixed/ownership/slow-joiner-paces-all-relief.md)
 - [A dominant key lost its pin in a deploy](fixed/ownership/pin-expires-in-deploy.md)

@@ -29,6 +29,8 @@ Every replica then reacted to events whose number also grows with the fleet.
 
 `orgledger replica` also waits 10 minutes for its store and its peers, where it exited after one.
 
+With the fixes, such a simulated start of 20 replicas a second sent the first shard 2,000 requests a second at 400 replicas, 2,900 at 700 and 3,700 at 1,000, while 194 members were sealed.
+
 The causes of the peer keys' GETs are inferred, since the simulator has none: the shard had one listing for every 12 GETs.
 
 ## Costs

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.log.LogKeyEntry;
 import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.proto.Acquired;
+import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.routing.PeerOutbox;
 import java.util.ArrayList;
@@ -79,6 +81,21 @@ final class OfferAcknowledger {
    */
   void redirectOffer(Offer offer, long reservedLogId) {
     sendOffer(copyWithoutState(offer).setPlanned(true).setUrgent(true), reservedLogId);
+  }
+
+  /**
+   * Like {@link #redirectOffer}, in place of the custodian of the round before {@code reserved}.
+   */
+  void offerPredecessorRound(StoredHead reserved) {
+    Head predecessor = reserved.toPredecessor().head();
+    redirectOffer(
+        Offer.newBuilder()
+            .setKey(predecessor.getKey())
+            .setRound(predecessor.getRound())
+            .setLogId(predecessor.getLogId())
+            .setCustodianLogId(log.getLogId())
+            .build(),
+        reserved.head().getLogId());
   }
 
   private void sendOffer(Offer.Builder offer, long logId) {

@@ -629,6 +629,14 @@ final class Takeover {
     if (logId != placement.getLogId()) {
       resolveAbandonedPut(stored);
     }
+    if (holderRefusalCount > 0
+        && logId == holderLogId
+        && isLive
+        && stored.isReserved()
+        && !placement.getView().isLive(stored.head().getPredecessorLogId())) {
+      // The reserved log may not know of its round, and the recoverer may have many other logs.
+      acknowledger.offerPredecessorRound(stored);
+    }
     boolean isPrefetch = isPrefetch();
     if ((placement.isDraining() && offer == null) || (isPrefetch && logId != holderLogId)) {
       finish(null, router::route);

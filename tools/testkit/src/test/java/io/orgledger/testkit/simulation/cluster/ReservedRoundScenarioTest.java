@@ -158,6 +158,29 @@ class ReservedRoundScenarioTest {
   }
 
   @Test
+  void savesWriteAfterHolderCrashBeforeRecovererHasOfferedKey() {
+    dropsOffersToB = true;
+    reserveRoundAndSaveWrite();
+    // Only c recovers the log of a, and is stuck as after a crash loop. It also selects itself.
+    b.setViewFilter(
+        member -> member.name().equals("a") ? member.withState(Member.State.DRAINING) : member);
+    c.setViewFilter(
+        member -> member.name().equals("b") ? member.withState(Member.State.STANDBY) : member);
+    String logPrefix = ObjectNames.getLogPrefix(a.getLogId());
+    scenario.store.addRule(
+        request -> request.clientAddress().equals("c") && request.isGet(logPrefix),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    a.getProcess().crash();
+    dropsOffersToB = false;
+
+    Call write = scenario.saveWrite(c, scenario.createWrite(KEY));
+
+    assertThat(write.getResponse().getVersion()).isEqualTo(202);
+    assertThat(write.getLatency()).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void ignoresRepeatedOfferAfterKeyHasMovedOn() {
     a.drain(DRAIN_TIMEOUT);
     scenario.waitUntil(() -> b.holdsKey(KEY));
