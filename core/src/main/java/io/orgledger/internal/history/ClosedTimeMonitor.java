@@ -116,7 +116,8 @@ final class ClosedTimeMonitor {
             Root root = ObjectFormat.decodeRoot(logId, found.body());
             if (hasNoRecords(root)) {
               restoreEndMarker(root, () -> onChecked.accept(describeState(root)));
-            } else if (!isMember) {
+            } else if (!isMember && progress.stallNanos >= CHECK_INTERVAL_COUNT * intervalNanos) {
+              // A log that has just joined can be absent from the view, but its time advances.
               onUnknownLog.accept(logId);
               onChecked.accept("it has no object under " + ObjectNames.MEMBER_PREFIX);
             } else {
