@@ -1,12 +1,13 @@
-# A surviving run clears the exit of another input (open)
+# A surviving run hid the exits of a command that fills the heap
 
-**Found by** a tester of the quarantine fixes, a model. 0ae465f has it too.
+**Found by** an audit of the known issues, by a model.
 
-**Symptom.** Three clients sent a correct request that allocates much, and a fourth sent one that fills the heap. The only replica exited every 12 s, and nothing was quarantined.
+**Symptom.** If another large run of the same operation and key survived between two exits, the heap-filling input was never quarantined, and stopped one holder after another.
 
-**Cause.** The provisional entry of each run replaced that of the earlier exit, and was removed when the run survived. So every exit counted as the first.
+**Cause.** The provisional entry of each large run replaced that of the earlier exit, and was removed when the run survived.
 
-**Failed attempt.** An entry replaced only one with the same input hash, so one exit counted for a day. Each later large run of a correct command was then stored as
-confirmed, and a deploy or any second kill quarantined it for 27 s, as a tester, a model, showed. Kills are common and heap-filling commands are not, so this was undone.
+**Fix.** The entry of an exit with another input stays. It then confirms only its own input, so two kills with different inputs around a surviving run still quarantine nothing.
 
-**Test.** `QuarantineTest.survivingRunClearsOnlyTheExitOfItsOwnInput`, an expected failure. `killThatSurvivingRunFollowsConfirmsNoLaterKill` fails with that attempt.
+**Cost.** Two kills within a day, in large runs with one input and no surviving run of that input between them, quarantine it for 30 s. Releases before 0.4.0 ignore the new field, and take the entry for an ordinary exit.
+
+**Test.** `QuarantineTest.survivingRunClearsOnlyTheExitOfItsOwnInput`.

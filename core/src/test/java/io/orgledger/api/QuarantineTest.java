@@ -293,7 +293,6 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedFailure(message = "code after two exits with one input")
   void survivingRunClearsOnlyTheExitOfItsOwnInput() {
     addProvisionalEntry(/* processId= */ 2, /* amount= */ 7);
     recordSurvivingRun(/* processId= */ 4, /* amount= */ 7);

@@ -102,7 +102,8 @@ public final class QuarantineObject {
   /**
    * An earlier exit confirms {@code entry}: for its input if that exit had the same, otherwise for
    * all inputs. A run that survives removes its entry, which must therefore replace neither a trial
-   * nor the confirmed entry of another input.
+   * nor the confirmed entry of another input. An exit with another input stays too, but from then
+   * on confirms only that input.
    *
    * @param sameEntries those of {@code entries} with the key and operation of {@code entry}
    */
@@ -110,13 +111,15 @@ public final class QuarantineObject {
       List<QuarantineEntry> entries, List<QuarantineEntry> sameEntries, QuarantineEntry entry) {
     QuarantineEntry.Builder added = entry.toBuilder();
     List<QuarantineEntry> replacedEntries = new ArrayList<>();
+    List<QuarantineEntry> narrowedEntries = new ArrayList<>();
     for (QuarantineEntry other : sameEntries) {
       added.setEarlierTrialCount(
           Math.max(added.getEarlierTrialCount(), HalfOpenPolicy.countTrials(other)));
-      if (HalfOpenPolicy.isPassedTrial(other)) {
+      boolean isSameInput = other.getInputHash() == entry.getInputHash();
+      if (HalfOpenPolicy.isPassedTrial(other)
+          || (other.getConfirmsOnlyItsInput() && !isSameInput)) {
         continue;
       }
-      boolean isSameInput = other.getInputHash() == entry.getInputHash();
       if (!other.getConfirmed() || isSameInput || other.getInputHash() == 0) {
         if (other.getTrialCount() > 0) {
           return;
@@ -128,10 +131,14 @@ public final class QuarantineObject {
         added.setConfirmed(true);
         if (!isSameInput) {
           added.clearInputHash();
+          if (!other.getConfirmed()) {
+            narrowedEntries.add(other.toBuilder().setConfirmsOnlyItsInput(true).build());
+          }
         }
       }
     }
     entries.removeAll(replacedEntries);
+    entries.addAll(narrowedEntries);
     entries.add(added.build());
   }
 
