@@ -5,8 +5,10 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
+import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.http.ObjectRequests;
 import io.orgledger.internal.http.OutgoingRequest;
+import io.orgledger.internal.http.SigningClock;
 import io.orgledger.internal.http.StoreDialect;
 import io.orgledger.internal.http.StoreEndpoint;
 import io.orgledger.internal.loop.Futures;
@@ -36,13 +38,15 @@ public final class AzureDialect implements StoreDialect {
   private static final String BOUNDARY = "batch_orgledger";
 
   private final Shard shard;
+  private final SigningClock signingClock;
   private final SharedKeySigner signer;
   private final StoreEndpoint container;
 
   public AzureDialect(StoreLocation location, Shard shard, LongSupplier wallMillis) {
     this.shard = shard;
     String account = Objects.requireNonNull(shard.azureAccount());
-    signer = new SharedKeySigner(account, decodeAccountKey(location), wallMillis);
+    signingClock = new SigningClock(wallMillis);
+    signer = new SharedKeySigner(account, decodeAccountKey(location), signingClock::getMillis);
     URI endpoint = shard.endpoint();
     boolean isAccountInPath = endpoint != null && location.isPathStyle();
     if (endpoint == null) {
@@ -130,6 +134,11 @@ public final class AzureDialect implements StoreDialect {
             .setHeader("Content-Type", "multipart/mixed; boundary=" + BOUNDARY),
         ByteString.copyFromUtf8(body.append("--" + BOUNDARY + "--\r\n").toString()),
         reply -> AzureReplies.parseDeleteReply(names.size(), reply));
+  }
+
+  @Override
+  public void checkReply(HttpReply reply) {
+    signingClock.checkReply(reply);
   }
 
   @Override

@@ -36,7 +36,7 @@ final class DirectoryBucketDialect implements StoreDialect {
 
   DirectoryBucketDialect(S3Dialect common, S3Credentials credentials) {
     this.common = common;
-    signer = new SigV4Signer(credentials.getRegion(), SERVICE, System::currentTimeMillis);
+    signer = new SigV4Signer(credentials.getRegion(), SERVICE, common.signingClock::getMillis);
     // Without a mode, the session has the most privileges that the credentials allow.
     sessions =
         new SessionCache(
@@ -44,7 +44,8 @@ final class DirectoryBucketDialect implements StoreDialect {
             () ->
                 signer.signRequest(
                     getEndpoint().createRequest(HttpMethod.GET).setParameter("session", ""),
-                    credentials.getCredentials()));
+                    credentials.getCredentials()),
+            common::checkReply);
   }
 
   @Override
@@ -106,6 +107,7 @@ final class DirectoryBucketDialect implements StoreDialect {
   /** AWS documents no error code for a session that has ended, so any 403 renews it. */
   @Override
   public void checkReply(HttpReply reply) {
+    common.checkReply(reply);
     if (reply.status() == 403) {
       sessions.renewEarly();
     } else if (S3Replies.isSessionRejected(reply)) {

@@ -8,8 +8,10 @@ import io.netty.util.NetUtil;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.api.StoreLocation.Shard;
 import io.orgledger.internal.base.HttpOrigin;
+import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.http.ObjectRequests;
 import io.orgledger.internal.http.OutgoingRequest;
+import io.orgledger.internal.http.SigningClock;
 import io.orgledger.internal.http.StoreDialect;
 import io.orgledger.internal.http.StoreEndpoint;
 import io.orgledger.internal.store.ObjectStore.DeleteResult;
@@ -42,6 +44,7 @@ final class S3Dialect implements StoreDialect {
 
   private final Shard shard;
   private final S3Credentials credentials;
+  final SigningClock signingClock = new SigningClock(System::currentTimeMillis);
   private final SigV4Signer signer;
   private final StoreEndpoint endpoint;
   private final String objectPathPrefix;
@@ -52,7 +55,7 @@ final class S3Dialect implements StoreDialect {
       StoreLocation location, Shard shard, S3Credentials credentials, @Nullable String zoneId) {
     this.shard = shard;
     this.credentials = credentials;
-    signer = new SigV4Signer(credentials.getRegion(), "s3", System::currentTimeMillis);
+    signer = new SigV4Signer(credentials.getRegion(), "s3", signingClock::getMillis);
     endpoint = createEndpoint(shard, credentials.getRegion(), zoneId, location.isPathStyle());
     String bucketPath = endpoint.path();
     objectPathPrefix =
@@ -134,6 +137,11 @@ final class S3Dialect implements StoreDialect {
             .setHeader("Content-MD5", Md5Utils.md5AsBase64(body.toByteArray())),
         body,
         S3Replies::parseDeleteReply);
+  }
+
+  @Override
+  public void checkReply(HttpReply reply) {
+    signingClock.checkReply(reply);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.orgledger.internal.s3;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.http.HttpReply;
 import io.orgledger.internal.http.OutgoingRequest;
 import io.orgledger.internal.http.StoreDialect.Transport;
 import io.orgledger.internal.http.StoreEndpoint;
@@ -11,6 +12,7 @@ import io.orgledger.internal.loop.WarningLog;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Timer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class SessionCache {
   private final WarningLog warningLog = new WarningLog(SessionCache.class);
   private final StoreEndpoint endpoint;
   private final Supplier<OutgoingRequest> requestFactory;
+  private final Consumer<HttpReply> replyCheck;
   private @Nullable Transport transport;
   private @Nullable Timer timer;
 
@@ -46,9 +49,13 @@ final class SessionCache {
   private long expirationNanos = System.nanoTime();
 
   /** {@code requestFactory} returns a signed CreateSession request. */
-  SessionCache(StoreEndpoint endpoint, Supplier<OutgoingRequest> requestFactory) {
+  SessionCache(
+      StoreEndpoint endpoint,
+      Supplier<OutgoingRequest> requestFactory,
+      Consumer<HttpReply> replyCheck) {
     this.endpoint = endpoint;
     this.requestFactory = requestFactory;
+    this.replyCheck = replyCheck;
   }
 
   void start(Transport transport) {
@@ -82,7 +89,11 @@ final class SessionCache {
     renewalStartNanos = System.nanoTime();
     requireNonNull(transport)
         .sendGet(requestFactory.get())
-        .map(S3Replies::parseSessionReply)
+        .map(
+            reply -> {
+              replyCheck.accept(reply);
+              return S3Replies.parseSessionReply(reply);
+            })
         .onSuccess(this::acceptSession)
         .onFailure(this::scheduleRetry)
         .onComplete(promise);

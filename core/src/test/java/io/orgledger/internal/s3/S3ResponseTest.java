@@ -51,7 +51,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -149,6 +153,33 @@ class S3ResponseTest {
       getObject(store);
       assertThat(store.getClockMillis()).isBetween(expectedMillis, expectedMillis + 60_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-20, 20, 57_600})
+  void signsWithTimeOfStoreThatHasRefusedTimeOfHost(int skewMinutes) throws Exception {
+    ObjectStore store =
+        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+
+    for (int offsetMinutes : new int[] {skewMinutes, 0}) {
+      handler = request -> checkSignatureTime(request, Duration.ofMinutes(offsetMinutes));
+
+      assertThat(((Failed) getObject(store)).kind()).isEqualTo(FailureKind.TRANSIENT);
+      assertThat(getObject(store)).isInstanceOf(Absent.class);
+    }
+  }
+
+  private static void checkSignatureTime(HttpServerRequest request, Duration storeOffset) {
+    ZonedDateTime storeTime = ZonedDateTime.now(ZoneOffset.UTC).plus(storeOffset);
+    ZonedDateTime signatureTime =
+        ZonedDateTime.parse(
+            request.getHeader("x-amz-date"), DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmssX"));
+    boolean isSkewed = Duration.between(signatureTime, storeTime).abs().toMinutes() >= 15;
+    request
+        .response()
+        .setStatusCode(isSkewed ? 403 : 404)
+        .putHeader("Date", DateTimeFormatter.RFC_1123_DATE_TIME.format(storeTime))
+        .end(isSkewed ? "<Error><Code>RequestTimeTooSkewed</Code></Error>" : NO_SUCH_KEY);
   }
 
   @Test
