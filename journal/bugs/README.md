@@ -231,6 +231,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Commands whose names have the same hash code were duplicates](fixed/library/command-name-hash-collision.md)
 - [A replica started with a damaged quarantine, and ran its operations](fixed/library/damaged-quarantine-ignored.md)
 - [A graceful restart counted as a failed trial](fixed/library/drain-fails-quarantine-trial.md)
+- [A surviving run hid the exits of a command that fills the heap](fixed/library/surviving-run-clears-exit.md)
 - [`System.exit` in a callback deadlocked with a closing shutdown hook](fixed/library/exit-in-callback-deadlocks.md)
 - [Expired calls of one key got all new keys refused](fixed/library/expired-calls-accumulate.md)
 - [A full executor ran callbacks on the protocol thread](fixed/library/full-executor-blocks-protocol-thread.md)
@@ -573,3 +574,5 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A holder with a wrong clock collected nothing](fixed/time/webhook-timestamp-of-wrong-clock.md)
 - [A starting replica trusted the wrong clock](fixed/time/wrong-clock-at-startup.md)
 - [One holder's wrong clock had final effects](fixed/time/wrong-holder-clock.md)
+- [A wrong store clock stopped all jobs and invoices](fixed/time/wrong-store-clock-stops-jobs.md)
+- [A skewed clock failed all store requests](fixed/time/skewed-clock-fails-signatures.md)

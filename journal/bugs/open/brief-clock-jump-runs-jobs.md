@@ -1,6 +1,6 @@
 # A disputed time ran jobs early, and reached invoices and webhooks
 
-Only the jump of both clocks is open. [The time as an interval](../../decisions/time/clocks.md) has replaced the disputes below, and settles the second row of the last table.
+Only a jump of the store's clock and most replicas' is open: correct peers [outvote a smaller one](../../decisions/time/clocks.md#the-vote). [The time as an interval](../../decisions/time/clocks.md) has replaced the disputes below, and settles the second row of the last table.
 
 The jump was a known issue, from the fault tester, a model. It stays open. The client tester, a model, found the last three symptoms.
 

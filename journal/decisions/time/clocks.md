@@ -23,7 +23,7 @@ Model testers showed both on real processes. The simulator could not: `RunningRe
 | Always the store's clock | Its jump runs the jobs of the whole fleet early. The mutant `time-of-the-store-is-trusted` fires a timer 111 s early in seed 39 |
 | The earlier clock, without a bound | A clock that is behind gives a new job past runs. The mutant `skew-has-no-bound` stores a time that is an hour early in seed 5 |
 | The cluster's clock | It cannot tell a jump of both clocks from a stop of all replicas, so jobs would be a day late after each stop |
-| A majority of the peers' clocks | On paper only. A sole or starting replica has no peers, so it needs another design beside it |
+| A majority of the peers' clocks | Added later, beside the interval: see [the vote](#the-vote) |
 | The interval between both clocks, with a bound | Chosen. It needs no guess |
 
 ## Design
@@ -41,10 +41,37 @@ Model testers showed both on real processes. The simulator could not: `RunningRe
 | The `webhook-timestamp` | The two clocks in turn | The receiver accepts every second attempt |
 
 Above `--max-clock-skew`, timers and outbox attempts wait, and a write is `unavailable` if it reads the time, erases a key, or has a timestamp outside the window. Events and transactions go on.
-The default is 15 minutes, beyond which S3 and MinIO refuse the host's requests anyway.
+The default is 15 minutes.
 
 Three facts still need state. The store's last date advances with the monotonic clock during an outage. After a gap of 10 s between readings the time is unbounded until a new date, for at most 10 s, since
 a pause looks like a jump of both local clocks. For a minute after a jump, a timestamp that was in the window before it gets `unavailable`.
+
+### The vote
+
+The interval alone [stopped all jobs beside a wrong store](../../bugs/fixed/time/wrong-store-clock-stops-jobs.md). `ClockVote` narrows it to one time if a majority of the clocks has that time.
+
+A time is *steady* if the store has confirmed it within 2.5 s, and only monotonic time has been added since. Each ack has its sender's host time while that is steady, and whether it disputes the store.
+The votes are the host, the store, the replica's own steady time, and the peers that have answered within 3 s.
+
+| Fault | Result |
+| --- | --- |
+| Hosts step, even all of them | Each continues at its steady time, which the store confirms |
+| The store steps back | The host wins, also without peers |
+| The store steps ahead | The host wins with one peer. Its monotonic clock has no vote here, since a suspension of the machine stops both |
+| A replica joins beside a wrong store | Its host wins if the peers confirm it, and is then steady. So the time survives deploys |
+| A host and the store jump together | The steady time wins with two peers, and with one the jobs wait. A replica that starts in the jump needs one peer more for each |
+| The store drifts, or is wrong when all replicas start | No time is steady, so the interval applies |
+
+| Option | Verdict |
+| --- | --- |
+| A plain majority of the hosts' clocks | Hosts share a machine or a time server. The mutants `unconfirmed-hosts-outvote-the-store` and `drifting-hosts-outvote-the-store` each fire a timer early. The last row above has the same readings as those, so no vote can resolve it |
+| Acks carry the skew, which no delay falsifies | On paper: a peer that has not seen the store's step yet would confirm the wrong store |
+| Any peer can object to a host and a store that agree | On paper: acks that wait in an overloaded replica look like slow clocks. Only a peer that itself disputes the store, or that has the replica's steady time, objects |
+
+**Wrong guess.** The first version still fired early in fleets of two and three. The replica that had jumped with the store reported a precise clock, so its correct peers gave it their keys, and left it without a vote against it.
+A clock is now precise only while it is steady.
+
+**Cost.** An ack has 7 to 9 more bytes. If most replicas are on one machine that is suspended, and whose clock is then not corrected, they outvote the store: jobs are late and stored times early by the suspension, where they stopped beyond 15 minutes.
 
 ### Keys move to precise clocks
 
@@ -71,10 +98,9 @@ three clocks and expire by the earliest. Nothing else reads that object now, and
 
 ## Cost
 
-- A sole replica, or a fleet beside a wrong store, used to continue correctly after a step of one clock of any size. Now its jobs are late and its stored times early by a clock's lag, and beyond the bound it refuses.
-  In return, no history gives a larger error, and a store that is 1 to 15 minutes ahead at a start no longer stops invoices.
+- Without a majority, jobs are late and stored times early by a clock's lag, and beyond the bound the replica refuses.
 - Near 5 s of skew, the jitter of the date moves the time between the two clocks. A hysteresis would be one more state; nothing depends on a monotonic time.
-- If both clocks are wrong by the same amount, [timers follow them](../../bugs/open/brief-clock-jump-runs-jobs.md).
+- If most clocks are wrong by the same amount, [timers follow them](../../bugs/open/brief-clock-jump-runs-jobs.md).
 
 ## Wrong guesses
 
@@ -84,4 +110,4 @@ three clocks and expire by the earliest. Nothing else reads that object now, and
 - **A time that is early does no harm to an edit.** Seed 81005392 undid a job's change of zone on a holder that was 142 s behind. That restored a run from the job's cancelled period, and issued its invoice. Within the skew bound, the time of a job's edit is now at least that of its previous edit (`JobClockSkewTest`). A new job can still get a run that is up to the skew in the past.
 - **The store's last date could serve as the start during an outage**, with no extrapolation. On paper, correct clocks would then store times that are minutes early.
 
-**Tests.** `TimeSourceTest`, `ClockStepTest`, `ClockStepScenarioTest`, `StartupClockTest`, `ClusterClockTest`, and the mutants `clocks/`.
+**Tests.** `TimeSourceTest`, `ClockStepTest`, `ClockStepScenarioTest`, `ClockVoteScenarioTest`, `StartupClockTest`, `ClusterClockTest`, and the mutants `clocks/`.

@@ -21,10 +21,13 @@ Elsewhere they would make a caller's invoice replace an earlier run than the one
 
 **Cost.** A new field in jobs with moved runs.
 
-**What remains.** `0 9-11 * * *` moves from UTC to Berlin, and a caller invoices 09:00, now the second run, before the first has run. A restore
+**What remained.** `0 9-11 * * *` moves from UTC to Berlin, and a caller invoices 09:00, now the second run, before the first has run. A restore
 gives that id to the first period, and the second is billed again. With the edit after the first run, the export, the `PUT` and that `POST` are the
 same, and the first period is right. Only a later `POST` could tell them apart. Reassigning the period then was not attempted, since it changes
 the webhook id of an existing invoice. It would not be a complete fix either: if the source fails just after that invoice, no later `POST` exists.
 The two restores then get the same inputs, and one must bill the first period but not the second, the other the reverse.
+
+The restore procedure now supplies the missing input: a recreated invoice states its [`period_id`](../../../decisions/ledger/restored-invoice-numbers.md).
+`JobInvoiceTest.coversPeriodWithRecreatedInvoiceThatPrecededEarlierRun` has this case.
 
 **Test.** `JobInvoiceTest`, and `JobPeriodPropertyTest`, which compares the webhook ids of random histories with those of the unedited job

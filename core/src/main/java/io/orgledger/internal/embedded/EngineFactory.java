@@ -19,6 +19,7 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
+import io.orgledger.internal.time.PeerClocks;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
 import io.orgledger.internal.upgrade.FeatureLevelNetwork;
@@ -43,6 +44,16 @@ public final class EngineFactory {
 
   public EngineFactory(
       Scheduler scheduler, ObjectStore store, Metrics metrics, Duration maxClockSkew) {
+    this(scheduler, store, metrics, maxClockSkew, new PeerClocks());
+  }
+
+  /** All engines of a replica must share {@code peerClocks}. */
+  public EngineFactory(
+      Scheduler scheduler,
+      ObjectStore store,
+      Metrics metrics,
+      Duration maxClockSkew,
+      PeerClocks peerClocks) {
     this.scheduler = scheduler;
     this.store = new StoreHealth(store, scheduler);
     unmonitoredStore = store;
@@ -50,7 +61,7 @@ public final class EngineFactory {
     this.metrics = metrics;
     metrics.getProblems().setSource("store", this.store::listProblems);
     interceptor = InvocationInterceptor.create(scheduler, store, metrics);
-    timeSource = new TimeSource(scheduler, store::getClockMillis, maxClockSkew);
+    timeSource = new TimeSource(scheduler, store::getClockMillis, maxClockSkew, peerClocks);
     metrics.setGauge("clock_skew_millis", timeSource::getSkewMillis);
     scheduler.execute(
         () ->

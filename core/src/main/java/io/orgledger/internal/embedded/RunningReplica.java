@@ -30,6 +30,7 @@ import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import io.orgledger.internal.store.StoreHealth;
+import io.orgledger.internal.time.PeerClocks;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.internal.transfer.DueIndexClient;
 import io.orgledger.internal.upgrade.FeatureLevelMonitor;
@@ -87,6 +88,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
   private final StoreWorker storeWorker;
   private final List<EventLoop> loops = new CopyOnWriteArrayList<>();
   final TimeSource timeSource;
+  private final PeerClocks peerClocks = new PeerClocks();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -123,7 +125,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
           () -> Standbys.getLagMillis(adapters.clusterRecord().get(), loop.getWallMillis()));
       var factory =
           new EngineFactory(
-              adapters.scheduler(), adapters.store(), metrics, settings.maxClockSkew());
+              adapters.scheduler(), adapters.store(), metrics, settings.maxClockSkew(), peerClocks);
       MembershipSettings membership =
           MembershipSettings.of(settings.name(), adapters.address())
               .withDelays(settings.standbyDuration().toNanos(), settings.maxViewDelay().toNanos())
@@ -190,7 +192,7 @@ final class RunningReplica implements ReplicaProtocol.Listener, RunningEngine.Li
     Environment.EngineAdapters opened =
         adapters.openSecondaryAdapters().apply(engineLoop, engineMetrics);
     return new EngineFactory(
-        opened.scheduler(), opened.store(), engineMetrics, settings.maxClockSkew());
+        opened.scheduler(), opened.store(), engineMetrics, settings.maxClockSkew(), peerClocks);
   }
 
   /** The primary engine shares {@code primaryMemory} with the peer port and the HTTP server. */

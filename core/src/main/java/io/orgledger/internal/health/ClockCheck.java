@@ -1,6 +1,7 @@
 package io.orgledger.internal.health;
 
 import static io.orgledger.internal.peer.TickClock.NEVER;
+import static io.orgledger.internal.time.TimeSource.PRECISE_SKEW_MILLIS;
 import static io.orgledger.internal.time.TimeSource.TOLERANCE_MILLIS;
 
 import io.orgledger.internal.peer.Link;
@@ -24,9 +25,6 @@ final class ClockCheck {
   /** An ack counts, and a fault outlasts its last evidence, for this long. */
   private static final int EVIDENCE_TICKS = 10;
 
-  /** Half of the tolerance, so that the jitter of a date does not move keys back and forth. */
-  private static final long MAX_PRECISE_SKEW_MILLIS = TOLERANCE_MILLIS / 2;
-
   private final TickClock clock;
   private final TimeSource timeSource;
   private final Overlay overlay;
@@ -42,7 +40,7 @@ final class ClockCheck {
   }
 
   void onTick() {
-    long maxSkewMillis = hasFault() ? MAX_PRECISE_SKEW_MILLIS : TOLERANCE_MILLIS;
+    long maxSkewMillis = hasFault() ? PRECISE_SKEW_MILLIS : TOLERANCE_MILLIS;
     if (Math.abs(timeSource.getSkewMillis()) <= maxSkewMillis) {
       skewStartTick = NEVER;
     } else if (skewStartTick == NEVER) {
@@ -52,10 +50,13 @@ final class ClockCheck {
     }
   }
 
-  /** Returns whether a recent date of the store confirms the host's clock. */
+  /**
+   * Returns whether a recent date of the store confirms the host's clock, and no vote rejects both.
+   */
   boolean isPrecise() {
     return timeSource.getStoreMillis() != 0
-        && Math.abs(timeSource.getSkewMillis()) <= MAX_PRECISE_SKEW_MILLIS;
+        && Math.abs(timeSource.getSkewMillis()) <= PRECISE_SKEW_MILLIS
+        && timeSource.getSteadyHostMillis() != 0;
   }
 
   /** Returns why the peers should have this replica's keys, or null. */

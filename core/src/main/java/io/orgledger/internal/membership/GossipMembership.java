@@ -59,6 +59,7 @@ public final class GossipMembership implements MembershipLifecycle {
   private final CutOffDetector cutOffDetector;
   private final LogLifecycle lifecycle;
   private final Advertiser advertiser;
+  private final ClockExchange clocks;
   private @Nullable Host host;
 
   public GossipMembership(
@@ -130,6 +131,7 @@ public final class GossipMembership implements MembershipLifecycle {
             stalls,
             timeSource,
             metrics);
+    clocks = new ClockExchange(scheduler, clock, store, timeSource);
     receiver =
         new MessageReceiver(
             lifetime,
@@ -141,6 +143,7 @@ public final class GossipMembership implements MembershipLifecycle {
             health,
             sealer,
             advertiser,
+            clocks,
             message -> getHost().onMessage(message.getSender().getLogId(), message.getOwnership()));
     cutOffDetector =
         new CutOffDetector(
@@ -315,6 +318,7 @@ public final class GossipMembership implements MembershipLifecycle {
     scheduler.schedule(clock.tickNanos, this::runTick);
     clock.advanceTick();
     stalls.onTick();
+    clocks.onTick();
     healthSignals.onTick();
     if (lifecycle.hasOpenedLog() && !(lifecycle.getPhase() instanceof Inactive)) {
       health.onTick();

@@ -37,6 +37,7 @@ final class MessageReceiver implements Network.Listener {
   private final HealthCheck health;
   private final LogSealer sealer;
   private final Advertiser advertiser;
+  private final ClockExchange clocks;
   private final Consumer<PeerMessage> onOwnershipMessage;
   private final DuplicateFilter duplicateFilter = new DuplicateFilter();
   private final Set<Long> ownLogIds = new LinkedHashSet<>();
@@ -57,6 +58,7 @@ final class MessageReceiver implements Network.Listener {
       HealthCheck health,
       LogSealer sealer,
       Advertiser advertiser,
+      ClockExchange clocks,
       Consumer<PeerMessage> onOwnershipMessage) {
     this.lifetime = lifetime;
     this.table = table;
@@ -67,6 +69,7 @@ final class MessageReceiver implements Network.Listener {
     this.health = health;
     this.sealer = sealer;
     this.advertiser = advertiser;
+    this.clocks = clocks;
     this.onOwnershipMessage = onOwnershipMessage;
   }
 
@@ -125,6 +128,7 @@ final class MessageReceiver implements Network.Listener {
       case ACK -> {
         Ack ack = message.getAck();
         links.onAck(ack, message.getRelayed());
+        clocks.recordPeerClock(sender, ack);
         if (sender.isLive() && sender.logId() == ack.getLogId()) {
           gossip.compareDigest(sender, ack.getTableDigest());
         }
@@ -153,7 +157,8 @@ final class MessageReceiver implements Network.Listener {
 
   private Ack.Builder buildAck(long targetLogId) {
     LoadReport load = advertiser.findLoad();
-    return (load == null ? Ack.newBuilder() : Ack.newBuilder().setLoad(load))
+    return clocks
+        .addOwnClock(load == null ? Ack.newBuilder() : Ack.newBuilder().setLoad(load))
         .setWrongProcess(
             !isOwnLog(targetLogId) || (isOpeningOverdue && targetLogId == openingLogId))
         .setStoreLost(health.expectsFault())

@@ -15,9 +15,10 @@ import org.slf4j.LoggerFactory;
  * The time of commands, timers and outbox attempts.
  *
  * <p>A replica has two clocks: its host's wall clock, and the store's {@code Date} header. Either
- * clock may be wrong, and their readings do not show which one is. The time is therefore the {@link
- * TimeInterval} between the two clocks, and each use takes the end at which an error is harmless.
- * Clocks that agree within {@link #TOLERANCE_MILLIS} give the host's time, which is more precise.
+ * clock may be wrong. Clocks that agree within {@link #TOLERANCE_MILLIS} give the host's time,
+ * which is more precise. After a step, a {@link ClockVote} decides. Without a majority the time is
+ * the {@link TimeInterval} between the clocks, and each use takes the end at which an error is
+ * harmless.
  *
  * <p>While the store sends no date, its last date advances with the monotonic clock. See
  * journal/decisions/time/clocks.md.
@@ -26,7 +27,9 @@ public final class TimeSource {
   /** The largest skew of two clocks that agree. It exceeds the error of a {@code Date} header. */
   public static final long TOLERANCE_MILLIS = 5_000;
 
-  /** S3 and MinIO refuse the signed requests of a host whose clock has a larger skew. */
+  /** Half of the tolerance, so that the jitter of a date does not alternate between the two. */
+  public static final long PRECISE_SKEW_MILLIS = TOLERANCE_MILLIS / 2;
+
   public static final Duration DEFAULT_MAX_SKEW = Duration.ofMinutes(15);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TimeSource.class);
@@ -41,10 +44,12 @@ public final class TimeSource {
   private final Scheduler scheduler;
   private final LongSupplier storeClock;
   private final long maxSkewMillis;
+  private final PeerClocks peerClocks;
+  private final ClockVote vote;
 
   // An offset is a clock's epoch time minus the monotonic time. It changes only in a step.
   private long storeOffsetMillis = NEVER;
-  private long hostOffsetMillis = NEVER;
+  private long boundedOffsetMillis = NEVER;
   private long offsetBeforeJumpMillis;
 
   // Monotonic times.
@@ -61,10 +66,18 @@ public final class TimeSource {
    * @param storeClock returns the store's epoch milliseconds, or 0 without a recent date
    * @param maxSkew the largest width of a {@linkplain TimeInterval#isBounded bounded} interval
    */
-  public TimeSource(Scheduler scheduler, LongSupplier storeClock, Duration maxSkew) {
+  public TimeSource(
+      Scheduler scheduler, LongSupplier storeClock, Duration maxSkew, PeerClocks peerClocks) {
     this.scheduler = scheduler;
     this.storeClock = storeClock;
     maxSkewMillis = maxSkew.toMillis();
+    this.peerClocks = peerClocks;
+    vote = new ClockVote(peerClocks);
+  }
+
+  /** Creates a source that shares its peers with no other. */
+  public TimeSource(Scheduler scheduler, LongSupplier storeClock, Duration maxSkew) {
+    this(scheduler, storeClock, maxSkew, new PeerClocks());
   }
 
   /** Creates a source with the {@link #DEFAULT_MAX_SKEW}. */
@@ -78,7 +91,8 @@ public final class TimeSource {
    */
   public void startPolling(Runnable requestDate) {
     TimeInterval time = readTime();
-    if ((time.getWidthMillis() > 0 || !time.isBounded()) && lastReadingMillis < refreshEndMillis) {
+    if ((Math.abs(skewMillis) > TOLERANCE_MILLIS || !time.isBounded())
+        && lastReadingMillis < refreshEndMillis) {
       requestDate.run();
     }
     scheduler.schedule(POLL_INTERVAL_NANOS, () -> startPolling(requestDate));
@@ -94,15 +108,35 @@ public final class TimeSource {
     recordDate(dateMillis, monotonicMillis);
     long storeMillis = storeOffsetMillis + monotonicMillis;
     recordSkew(storeMillis - hostMillis, monotonicMillis);
-    long widthMillis = Math.abs(storeMillis - hostMillis);
+    long hostOffsetMillis = hostMillis - monotonicMillis;
+    vote.decideTime(hostOffsetMillis, storeOffsetMillis, monotonicMillis);
+    if (monotonicMillis < gapEndMillis) {
+      // The store's last date has advanced by the gap too, so it confirms nothing.
+      vote.discardSteadyTime();
+    }
+    long earliestMillis = vote.getEarliestMillis() + monotonicMillis;
+    long latestMillis = vote.getLatestMillis() + monotonicMillis;
+    long widthMillis = latestMillis - earliestMillis;
     boolean isBounded = monotonicMillis >= gapEndMillis && widthMillis <= maxSkewMillis;
     if (isBounded) {
-      recordHostOffset(hostMillis - monotonicMillis, monotonicMillis);
+      recordBoundedOffset(
+          widthMillis == 0 ? vote.getEarliestMillis() : hostOffsetMillis, monotonicMillis);
     }
-    return widthMillis <= TOLERANCE_MILLIS
-        ? new TimeInterval(hostMillis, hostMillis, isBounded)
-        : new TimeInterval(
-            Math.min(hostMillis, storeMillis), Math.max(hostMillis, storeMillis), isBounded);
+    return new TimeInterval(earliestMillis, latestMillis, isBounded);
+  }
+
+  /**
+   * Returns the host's epoch milliseconds if the store or a majority has confirmed that clock since
+   * its last step, and otherwise 0.
+   */
+  public long getSteadyHostMillis() {
+    readTime();
+    long hostMillis = scheduler.getWallMillis();
+    return vote.isSteady(hostMillis - NANOSECONDS.toMillis(scheduler.getNanos())) ? hostMillis : 0;
+  }
+
+  public PeerClocks getPeerClocks() {
+    return peerClocks;
   }
 
   /** Returns the store's time minus the host's at the latest reading, or 0. Thread-safe. */
@@ -131,10 +165,14 @@ public final class TimeSource {
    * clocks. Only a new date distinguishes them, so the time is unbounded until that arrives.
    */
   private void recordDate(long dateMillis, long monotonicMillis) {
+    boolean hasGap = monotonicMillis - lastReadingMillis > REFRESH_MILLIS;
+    if (hasGap) {
+      vote.discardSteadyTime();
+    }
     if (dateMillis != 0) {
       storeOffsetMillis = dateMillis - monotonicMillis;
       gapEndMillis = NEVER;
-    } else if (monotonicMillis - lastReadingMillis > REFRESH_MILLIS) {
+    } else if (hasGap) {
       gapEndMillis = monotonicMillis + REFRESH_MILLIS;
       refreshEndMillis = gapEndMillis;
     }
@@ -156,11 +194,12 @@ public final class TimeSource {
     }
   }
 
-  private void recordHostOffset(long offsetMillis, long monotonicMillis) {
-    if (hostOffsetMillis != NEVER && Math.abs(offsetMillis - hostOffsetMillis) > TOLERANCE_MILLIS) {
-      offsetBeforeJumpMillis = hostOffsetMillis;
+  private void recordBoundedOffset(long offsetMillis, long monotonicMillis) {
+    if (boundedOffsetMillis != NEVER
+        && Math.abs(offsetMillis - boundedOffsetMillis) > TOLERANCE_MILLIS) {
+      offsetBeforeJumpMillis = boundedOffsetMillis;
       recentJumpEndMillis = monotonicMillis + RECENT_JUMP_MILLIS;
     }
-    hostOffsetMillis = offsetMillis;
+    boundedOffsetMillis = offsetMillis;
   }
 }

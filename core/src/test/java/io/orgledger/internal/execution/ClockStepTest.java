@@ -318,14 +318,13 @@ class ClockStepTest {
   }
 
   @Test
-  void startsAndRetriesAnEntryOnceAWallClockThatWasBehindIsCorrected() {
+  void retriesAnEntryThatWasFirstSentWhileTheWallClockWasBehind() {
     stepBothClocksAndFire(Duration.ZERO);
-    enqueueNotice();
     fixture.stepClock(DAY.negated());
+    enqueueNotice();
     fixture.fireDueTimers();
-    assertThat(attemptCount).isZero();
 
-    stepAndFire(DAY);
+    fixture.stepClock(DAY);
     advanceBothClocksAndFire(Duration.ofMinutes(1));
 
     assertThat(attemptCount).isEqualTo(2);

@@ -33,15 +33,41 @@ class TimeSourceTest implements Scheduler {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "-1, 0", "0, 1", "0, -1"})
-  void containsTrueTimeAfterStepOfOneClock(int wallSign, int storeSign) {
+  @CsvSource({"1, 0, true", "-1, 0, true", "0, 1, false", "0, -1, true"})
+  void containsTrueTimeAfterStepOfOneClock(int wallSign, int storeSign, boolean hasMajority) {
     startPolling();
     for (long errorMillis : new long[] {5_001, 900_000, 900_001, DAY_MILLIS, 0}) {
       wallOffsetMillis = wallSign * errorMillis;
       storeOffsetMillis = storeSign * errorMillis;
       elapsedMillis += 250;
-      assertInterval(wallOffsetMillis + storeOffsetMillis, errorMillis <= 900_000);
+      assertInterval(
+          hasMajority ? 0 : wallOffsetMillis + storeOffsetMillis,
+          hasMajority || errorMillis <= 900_000);
     }
+  }
+
+  @Test
+  void containsTrueTimeWhenOneClockReturnsFromJointJump() {
+    startPolling();
+    wallOffsetMillis = DAY_MILLIS;
+    storeOffsetMillis = DAY_MILLIS;
+    poll.run();
+
+    wallOffsetMillis = 0;
+
+    assertInterval(DAY_MILLIS, /* isBounded= */ false);
+  }
+
+  @Test
+  void containsTrueTimeWhileHostClockDriftsWithMonotonicClock() {
+    startPolling();
+    for (int second = 0; second < 60; second++) {
+      elapsedMillis += 1_000;
+      storeOffsetMillis -= 100;
+      poll.run();
+    }
+
+    assertInterval(-6_000, /* isBounded= */ true);
   }
 
   @ParameterizedTest
@@ -102,7 +128,7 @@ class TimeSourceTest implements Scheduler {
     assertInterval(0, /* isBounded= */ true);
 
     wallOffsetMillis = DAY_MILLIS;
-    assertInterval(DAY_MILLIS, /* isBounded= */ false);
+    assertInterval(0, /* isBounded= */ true);
   }
 
   @Test

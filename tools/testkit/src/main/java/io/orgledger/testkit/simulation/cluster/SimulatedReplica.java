@@ -18,6 +18,7 @@ import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.tcp.ClientAccess;
 import io.orgledger.internal.tcp.ClientSession;
+import io.orgledger.internal.time.PeerClocks;
 import io.orgledger.internal.time.TimeSource;
 import io.orgledger.testkit.audit.Violation;
 import io.orgledger.testkit.simulation.SimulatedProcess;
@@ -41,6 +42,7 @@ public final class SimulatedReplica {
   private final String name;
   private final SimulatedRelease release;
   private final SimulatedProcess process;
+  private final PeerClocks peerClocks = new PeerClocks();
   private final List<EngineAssembler> assemblers = new ArrayList<>();
   private final List<Metrics> metrics = new ArrayList<>();
   private final List<MemoryBudget> budgets = new ArrayList<>();
@@ -140,7 +142,8 @@ public final class SimulatedReplica {
     var memory = new MemoryBudget(settings.engine().memoryBytes());
     metrics.add(engineMetrics);
     budgets.add(memory);
-    var factory = new EngineFactory(thread, store, engineMetrics, TimeSource.DEFAULT_MAX_SKEW);
+    var factory =
+        new EngineFactory(thread, store, engineMetrics, TimeSource.DEFAULT_MAX_SKEW, peerClocks);
     assemblers.add(
         factory.createAssembler(
             thread::execute,

@@ -25,7 +25,7 @@ class ClockStepScenarioTest {
   @ValueSource(booleans = {false, true})
   void firesTimerAfterItsDelayWhenClockReturns(boolean stepsAllClocks) {
     setTimerWithClockAhead(stepsAllClocks);
-    stepClocks(stepsAllClocks, getStep(stepsAllClocks).negated());
+    stepClocks(stepsAllClocks, Duration.ofDays(-1));
 
     scenario.world.runFor(Duration.ofMillis(2_900));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
@@ -38,7 +38,7 @@ class ClockStepScenarioTest {
   void firesTimerAtSuccessorWhoseClockIsRight(boolean stepsAllClocks) {
     setTimerWithClockAhead(stepsAllClocks);
     holder.getProcess().crash();
-    stepClocks(stepsAllClocks, getStep(stepsAllClocks).negated());
+    stepClocks(stepsAllClocks, Duration.ofDays(-1));
     scenario.startReplica("b");
 
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
@@ -67,16 +67,15 @@ class ClockStepScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {40, -40})
-  void savesEventAndFiresTimerOnceWallClockIsCorrected(int offsetDays) {
+  void savesEventAndFiresTimerOnTimeWhileWallClockIsWrong(int offsetDays) {
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
     holder.getProcess().jumpClock(Duration.ofDays(offsetDays));
     scenario.saveWrites(holder, 1);
 
-    scenario.world.runFor(Duration.ofSeconds(4));
+    scenario.world.runFor(Duration.ofSeconds(2));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
-    holder.getProcess().jumpClock(Duration.ofDays(-offsetDays));
-    scenario.world.runFor(Duration.ofSeconds(1));
+    scenario.world.runFor(Duration.ofSeconds(2));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isZero();
   }
 
@@ -193,11 +192,6 @@ class ClockStepScenarioTest {
         .isPositive();
   }
 
-  /** Beyond the maximum skew, a step of one clock would make the write unavailable. */
-  private static Duration getStep(boolean stepsAllClocks) {
-    return stepsAllClocks ? Duration.ofDays(1) : Duration.ofMinutes(10);
-  }
-
   private void stepClocks(boolean stepsAllClocks, Duration offset) {
     if (stepsAllClocks) {
       scenario.world.advanceWallClocks(offset);
@@ -207,7 +201,7 @@ class ClockStepScenarioTest {
   }
 
   private void setTimerWithClockAhead(boolean stepsAllClocks) {
-    stepClocks(stepsAllClocks, getStep(stepsAllClocks));
+    stepClocks(stepsAllClocks, Duration.ofDays(1));
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
   }

@@ -1,0 +1,158 @@
+package io.orgledger.internal.time;
+
+import static io.orgledger.internal.time.TimeSource.PRECISE_SKEW_MILLIS;
+import static io.orgledger.internal.time.TimeSource.TOLERANCE_MILLIS;
+
+import io.orgledger.internal.time.PeerClocks.Reading;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Decides between the host's clock, the store's and the peers' by a majority.
+ *
+ * <p>Hosts can share an error, so their number alone proves nothing. A time must therefore be
+ * <em>steady</em> to win against the store: the store has once confirmed it, and only monotonic
+ * time has been added since. The replica's own steady time is a further vote.
+ *
+ * <p>All times are offsets: epoch milliseconds minus the monotonic time. See
+ * journal/decisions/time/clocks.md.
+ */
+final class ClockVote {
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
+  /** After a jump of both clocks, the correction of one of them must not look like a fault. */
+  private static final long SETTLING_MILLIS = 60_000;
+
+  private final PeerClocks peerClocks;
+  private long steadyMillis = UNKNOWN;
+  private long settlingEndMillis = Long.MIN_VALUE;
+
+  private long earliestMillis;
+  private long latestMillis;
+
+  ClockVote(PeerClocks peerClocks) {
+    this.peerClocks = peerClocks;
+  }
+
+  /** Sets {@link #getEarliestMillis} and {@link #getLatestMillis}, which a majority makes equal. */
+  void decideTime(long hostMillis, long storeMillis, long monotonicMillis) {
+    if (Math.abs(storeMillis - hostMillis) <= TOLERANCE_MILLIS) {
+      decideWithAgreement(hostMillis, storeMillis, monotonicMillis);
+    } else {
+      decideWithSkew(hostMillis, storeMillis, monotonicMillis >= settlingEndMillis);
+    }
+  }
+
+  long getEarliestMillis() {
+    return earliestMillis;
+  }
+
+  long getLatestMillis() {
+    return latestMillis;
+  }
+
+  boolean isSteady(long offsetMillis) {
+    return steadyMillis != UNKNOWN && isNear(offsetMillis, steadyMillis);
+  }
+
+  /** For when the monotonic clock may have jumped. */
+  void discardSteadyTime() {
+    steadyMillis = UNKNOWN;
+  }
+
+  /** The host and the store agree, but may have jumped together, also before the start. */
+  private void decideWithAgreement(long hostMillis, long storeMillis, long monotonicMillis) {
+    boolean hasJumped =
+        steadyMillis != UNKNOWN && Math.abs(hostMillis - steadyMillis) > TOLERANCE_MILLIS;
+    if ((hasJumped || peerClocks.hasDispute()) && applyObjection(hostMillis, hasJumped)) {
+      return;
+    }
+    if (hasJumped) {
+      settlingEndMillis = monotonicMillis + SETTLING_MILLIS;
+    }
+    // A drift passes through the imprecise skews, and does not show which clock is wrong.
+    steadyMillis = isNear(hostMillis, storeMillis) ? hostMillis : UNKNOWN;
+    setInterval(hostMillis, hostMillis);
+  }
+
+  /** Returns false if the host, the store and the peers that do not object are a majority. */
+  private boolean applyObjection(long hostMillis, boolean hasJumped) {
+    List<Reading> peers = peerClocks.getReadings();
+    long rivalMillis = hasJumped ? steadyMillis : findMedianDispute(peers, hostMillis);
+    if (Math.abs(rivalMillis - hostMillis) <= TOLERANCE_MILLIS) {
+      return false;
+    }
+    int voteCount = peers.size() + (hasJumped ? 3 : 2);
+    int disputeCount = countDisputes(peers, rivalMillis) + (hasJumped ? 1 : 0);
+    // A peer that does not dispute the store yet may be about to jump too, so it only delays.
+    int objectionCount =
+        hasJumped ? countPeers(peers, peer -> isNear(peer, rivalMillis)) + 1 : disputeCount;
+    if (2 * objectionCount < voteCount) {
+      return false;
+    }
+    if (!hasJumped) {
+      discardSteadyTime();
+    }
+    boolean hasMajority = 2 * disputeCount > voteCount && (hasJumped || rivalMillis < hostMillis);
+    setInterval(rivalMillis, hasMajority ? rivalMillis : hostMillis);
+    return true;
+  }
+
+  private void decideWithSkew(long hostMillis, long storeMillis, boolean isSettled) {
+    List<Reading> peers = peerClocks.getReadings();
+    boolean isHostSteady = isSteady(hostMillis);
+    // The suspension of a machine stops its wall and monotonic clocks, so both can be behind.
+    int ownVoteCount = isSettled && isHostSteady && storeMillis < hostMillis ? 2 : 1;
+    if (ownVoteCount + countDisputes(peers, hostMillis) > 1 + countOpponents(peers, hostMillis)) {
+      steadyMillis = isHostSteady ? steadyMillis : hostMillis;
+      setInterval(hostMillis, hostMillis);
+    } else if (isSettled && !isHostSteady && isSteadyTimeConfirmed(peers, storeMillis)) {
+      setInterval(steadyMillis, steadyMillis);
+    } else {
+      setInterval(hostMillis, storeMillis);
+    }
+  }
+
+  /** Returns whether the steady time, the store and peers outvote a host clock that has stepped. */
+  private boolean isSteadyTimeConfirmed(List<Reading> peers, long storeMillis) {
+    return steadyMillis != UNKNOWN
+        && Math.abs(storeMillis - steadyMillis) <= TOLERANCE_MILLIS
+        && 2 + countPeers(peers, peer -> isNear(peer, steadyMillis))
+            > 1 + countOpponents(peers, steadyMillis);
+  }
+
+  private static long findMedianDispute(List<Reading> peers, long defaultMillis) {
+    long[] offsets =
+        peers.stream()
+            .filter(Reading::disputesStore)
+            .mapToLong(Reading::offsetMillis)
+            .sorted()
+            .toArray();
+    return offsets.length == 0 ? defaultMillis : offsets[offsets.length / 2];
+  }
+
+  private static int countDisputes(List<Reading> peers, long offsetMillis) {
+    return countPeers(peers, peer -> peer.disputesStore() && isNear(peer, offsetMillis));
+  }
+
+  private static int countOpponents(List<Reading> peers, long offsetMillis) {
+    return countPeers(peers, peer -> peer.isSteady() && !isNear(peer, offsetMillis));
+  }
+
+  private static int countPeers(List<Reading> peers, Predicate<Reading> filter) {
+    return (int) peers.stream().filter(filter).count();
+  }
+
+  private static boolean isNear(Reading peer, long offsetMillis) {
+    return peer.isSteady() && isNear(peer.offsetMillis(), offsetMillis);
+  }
+
+  private static boolean isNear(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) <= PRECISE_SKEW_MILLIS;
+  }
+
+  private void setInterval(long firstMillis, long secondMillis) {
+    earliestMillis = Math.min(firstMillis, secondMillis);
+    latestMillis = Math.max(firstMillis, secondMillis);
+  }
+}

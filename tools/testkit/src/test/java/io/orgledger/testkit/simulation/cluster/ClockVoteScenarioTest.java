@@ -1,0 +1,189 @@
+package io.orgledger.testkit.simulation.cluster;
+
+import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orgledger.harness.ExpectedFailure;
+import io.orgledger.testkit.simulation.model.Action;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A timer of one minute, while the clock of the store or those of several hosts are wrong. */
+class ClockVoteScenarioTest {
+  private static final Duration DELAY = Duration.ofMinutes(1);
+  private static final Duration DAY = Duration.ofDays(1);
+
+  private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
+  private final List<SimulatedReplica> replicas = new ArrayList<>();
+  private long dueMillis;
+
+  @ParameterizedTest
+  @CsvSource({"1, -60", "2, -60", "2, 60", "3, -60", "3, 60", "3, -10", "4, 57600"})
+  void firesTimerOnTimeWhileOnlyStoreClockIsWrong(int replicaCount, int offsetMinutes) {
+    startReplicasWithTimer(replicaCount);
+
+    scenario.store.jumpClock(Duration.ofMinutes(offsetMinutes));
+
+    assertTimerFiresOnTime();
+    setTimer();
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void firesTimerOfEachEngineWhileStoreClockIsAhead() {
+    scenario.cluster.setEngineCountSampler(() -> 2);
+    startReplicas(2);
+    scenario.store.jumpClock(DAY);
+    scenario.world.runFor(Duration.ofSeconds(2));
+
+    List<String> keys = Scenario.findKeys("a", "b").limit(16).toList();
+    for (String key : keys) {
+      scenario.saveWrite(
+          replicas.get(0),
+          scenario.cluster.createWrite(key, Action.Kind.SET_TIMER, 0, 1_000, false));
+    }
+
+    scenario.waitUntil(() -> keys.stream().allMatch(k -> scenario.audit.getSavedDueMillis(k) == 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void firesTimerOnTimeAfterAllReplicasAreReplacedWhileStoreClockIsWrong(int offsetMinutes) {
+    startReplicasWithTimer(2);
+    scenario.store.jumpClock(Duration.ofMinutes(offsetMinutes));
+
+    for (int index = 0; index < 2; index++) {
+      scenario.startReplica("new-" + index);
+      replicas.get(index).getProcess().crash();
+    }
+
+    assertTimerFiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void firesTimerOnTimeWhileAllHostClocksAreWrong(int offsetDays) {
+    startReplicasWithTimer(4);
+
+    replicas.forEach(replica -> replica.getProcess().jumpClock(Duration.ofDays(offsetDays)));
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void firesNoTimerEarlyWhileAllHostClocksDriftAhead() {
+    startReplicasWithTimer(4);
+
+    for (int second = 0; second < 50; second++) {
+      replicas.forEach(replica -> replica.getProcess().jumpClock(Duration.ofSeconds(1)));
+      scenario.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void firesNoTimerEarlyAtReplicasThatAllStartWithClocksAhead() {
+    startReplicasWithTimer(1);
+    replicas.get(0).getProcess().crash();
+
+    for (String name : List.of("b", "c", "d")) {
+      scenario.cluster.startReplica(name, name).getProcess().jumpClock(Duration.ofMinutes(10));
+    }
+
+    assertTimerFiresOnTime();
+  }
+
+  /** The replicas have the same readings as with hosts that are all ahead. */
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeAtReplicasThatAllStartWhileStoreClockIsBehind() {
+    startReplicasWithTimer(1);
+    replicas.get(0).getProcess().crash();
+    scenario.store.jumpClock(Duration.ofHours(-1));
+
+    List.of("b", "c", "d").forEach(name -> scenario.cluster.startReplica(name, name));
+
+    assertTimerFiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void firesTimerOnTimeWhileClocksOfHolderAndStoreAreAhead(int replicaCount) {
+    startReplicasWithTimer(replicaCount);
+
+    jumpClocksOfHolderAndStore(DAY);
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void holdsTimerWhileVoteOnJointJumpIsTied() {
+    startReplicasWithTimer(2);
+
+    jumpClocksOfHolderAndStore(DAY);
+    scenario.world.runFor(DELAY.dividedBy(2));
+    jumpClocksOfHolderAndStore(DAY.negated());
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void firesTimerOnTimeAtReplicaThatStartsDuringJointJump() {
+    startReplicasWithTimer(4);
+    replicas.get(0).getProcess().crash();
+    scenario.store.jumpClock(DAY);
+
+    SimulatedReplica restarted = scenario.cluster.startReplica("a", "a2");
+    restarted.getProcess().jumpClock(DAY);
+    scenario.world.waitUntil(() -> restarted.holdsKey(KEY), DELAY.dividedBy(2));
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void followsJumpOnceMostClocksHaveMadeIt() {
+    startReplicasWithTimer(4);
+
+    scenario.world.advanceWallClocks(DAY);
+    replicas.get(3).getProcess().jumpClock(DAY.negated());
+
+    scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
+  }
+
+  private void startReplicas(int replicaCount) {
+    for (String name : List.of("a", "b", "c", "d").subList(0, replicaCount)) {
+      replicas.add(scenario.startReplica(name));
+    }
+  }
+
+  private void startReplicasWithTimer(int replicaCount) {
+    startReplicas(replicaCount);
+    setTimer();
+    assertThat(replicas.get(0).holdsKey(KEY)).isTrue();
+  }
+
+  private void setTimer() {
+    dueMillis = scenario.world.getWallMillis() + DELAY.toMillis();
+    scenario.saveWrite(
+        replicas.get(0),
+        scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, (int) DELAY.toMillis(), false));
+  }
+
+  private void jumpClocksOfHolderAndStore(Duration offset) {
+    replicas.get(0).getProcess().jumpClock(offset);
+    scenario.store.jumpClock(offset);
+  }
+
+  private void assertTimerFiresOnTime() {
+    scenario.world.runFor(Duration.ofMillis(dueMillis - scenario.world.getWallMillis() - 500));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time before the delay").isPositive();
+    scenario.world.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time after the delay").isZero();
+  }
+}
