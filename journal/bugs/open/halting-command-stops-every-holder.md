@@ -20,4 +20,15 @@ It did not cover queries of absent keys, outbox completions or request hashes.
 
 From outside, a halt is a kill. So any rule that stops a command after n exits also stops a correct one after n crashes at those moments. Crashes are common here, and the ledger's commands do not halt, so promise 5 was kept.
 
+**A fourth attempt kept the current run in a mapped file**, which outlives the process. The next process on that host stored an unfinished run as a provisional entry, and two of those quarantine it.
+Only a kill within the run itself then looks like a halt. Four replicas, each with its own directory and an immediate restart, had one timer that halts (one run each):
+
+| Build | Exits in 45 s | Afterwards |
+| --- | --- | --- |
+| Unchanged | 38 | The exits continued |
+| Prototype | 4, within 2.2 s | The operation was quarantined |
+
+It ends the crash loop, but every replica still stopped, since a key moves faster than a JVM starts. It needs a directory that survives a restart, which replicas otherwise do not, and a write to a mapped file can
+block the protocol thread on a busy disk (not measured). The prototype had one engine and no cleanup, and was not kept. It remains the best option found for an application that accepts those costs.
+
 **Test.** `HaltingCommandTest.costsAtMostTwoHolders`, an expected failure.
