@@ -185,7 +185,9 @@ class S3ResponseTest {
   @Test
   void reusesConnectionAfterRejectedPutUnlessServerIsMinio() throws Exception {
     ObjectStore store =
-        createStore(newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions())));
+        createStore(
+            newLocation("http://127.0.0.1:" + startServer(new HttpServerOptions()))
+                .setDirectMinioAllowed(true));
     for (String serverName : List.of("AmazonS3", "MinIO")) {
       handler =
           request -> request.response().setStatusCode(412).putHeader("Server", serverName).end();
