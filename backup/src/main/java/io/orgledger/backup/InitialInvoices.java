@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -42,15 +43,16 @@ final class InitialInvoices {
 
   private static final PageRequest FIRST_PAGE = PageRequest.newBuilder().setLimit(1000).build();
 
-  /** Rejects an organization without ledger data, which an import can still create. */
+  /** Rejects an organization without entries, which an import can still create. */
   private static final Query<PageRequest, Page> LIST_INVOICES =
-      LedgerOperations.newQuery(
+      Query.of(
           "invoice.list_initial",
           1,
           Codecs.PAGE_REQUEST,
           Codecs.PAGE,
           (view, request) -> {
-            if (view.scan(NameRange.ALL, 1).isEmpty()) {
+            Supplier<Boolean> isEmpty = () -> view.scan(NameRange.ALL, 1).isEmpty();
+            if (isEmpty.get() && view.callInNamespace(LedgerOperations.NAMESPACE, isEmpty)) {
               throw new RejectedException(Rejections.NOT_FOUND, "the organization has no entry");
             }
             return Invoices.LIST.execute(view, request);

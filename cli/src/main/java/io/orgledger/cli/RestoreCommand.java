@@ -41,6 +41,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Return organizations to their state at a past time, as a new version, on a running fleet.",
       "Later events are undone and can be sent again. Invoices that were collected since are kept.",
+      "A job whose creation, edit or cancellation is undone needs confirmation; see its last_error.",
       "Exits with 1 if an organization was not restored."
     },
     footer = {

@@ -4,6 +4,7 @@ import static io.orgledger.cli.TestDeployment.expectJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.StoreWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +67,22 @@ class ImportedInvoiceExportTest {
           .asString()
           .contains("globex", "imported");
       assertThat(exportChanges(deployment, 3)).isEmpty();
+    }
+  }
+
+  /** The file has 8 bytes for each organization that no later export reads. */
+  @Test
+  void coversKeyOfApplicationButNotEmptyKey() throws Exception {
+    try (var deployment = new TestDeployment(directory)) {
+      deployment.startReplica();
+      deployment.requestJson("POST", "/v1/orgs/empty/invoices/absent/pay", "");
+      try (StoreWriter writer = StoreWriter.open(deployment.getLocation())) {
+        writer.importKey("application", transaction -> transaction.put("plan", new byte[1])).join();
+      }
+
+      exportChanges(deployment, 1);
+
+      assertThat(directory.resolve("changes-1.jsonl.manifest.orgs")).hasSize(Long.BYTES);
     }
   }
 
