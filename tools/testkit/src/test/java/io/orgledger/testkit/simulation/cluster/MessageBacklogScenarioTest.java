@@ -12,6 +12,7 @@ import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -142,6 +143,18 @@ class MessageBacklogScenarioTest {
     world.runFor(Duration.ofSeconds(75));
 
     assertThat(readBalance()).as(BALANCE).isEqualTo(2000);
+  }
+
+  @Test
+  @ExpectedFailure(message = BALANCE)
+  void deliversLaterMessageWhileAllCompletionsOfWindowFail() {
+    failingAmount = 0;
+    sendMessages(RECEIVER, 0, 1024);
+
+    sendCredits(1);
+    world.runFor(Duration.ofSeconds(40));
+
+    assertThat(readBalance()).as(BALANCE).isEqualTo(1);
   }
 
   @Test
