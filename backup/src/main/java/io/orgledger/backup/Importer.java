@@ -101,13 +101,7 @@ public final class Importer {
     try (StoreWriter writer = openWriter(files, location)) {
       totals = importOrgs(files, writer, /* dryRun= */ false);
     }
-    for (String standby :
-        StandbyImportWait.waitForCopies(location, StandbyImportWait.STALL_TIMEOUT)) {
-      listener.onProblem(
-          "warning: the standby "
-              + standby
-              + " is not advancing, and has not copied the imported organizations");
-    }
+    StandbyImportWait.waitForCopies(location, listener::onProblem);
     return totals;
   }
 

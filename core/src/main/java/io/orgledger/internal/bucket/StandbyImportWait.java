@@ -11,62 +11,55 @@ import io.orgledger.internal.proto.StandbyRegistration;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.Standbys;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Waits until the standbys of a cluster have copied its imports. An import has no change record, so
  * a standby's cut can pass it before the copy (safety rule 53).
  */
 public final class StandbyImportWait {
-  /** Above the interval in which a running replicator publishes its cut. */
-  public static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  /** Above the lag of a cut plus the interval in which a replicator applies its inbox. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long POLL_MILLIS = 500;
 
-  private final Bucket bucket;
-  private final BlockingShard store;
-  private final long stallTimeoutNanos;
-
-  private StandbyImportWait(Bucket bucket, BlockingShard store, Duration stallTimeout) {
-    this.bucket = bucket;
-    this.store = store;
-    stallTimeoutNanos = stallTimeout.toNanos();
-  }
+  private StandbyImportWait() {}
 
   /**
-   * Blocks until each standby has copied the keys that are imported by now, or has neither copied
-   * one nor advanced its cut for {@code stallTimeout}. Returns the descriptions of the latter,
-   * whose cuts precede the end of the import.
+   * Blocks until each standby has copied the keys that are imported by now, or has copied none for
+   * 30 s. Tells {@code reporter} of each wait, and of each standby that still lacks keys.
    */
-  public static List<String> waitForCopies(StoreLocation location, Duration stallTimeout) {
+  public static void waitForCopies(StoreLocation location, Consumer<String> reporter) {
     try (var loop = new EventLoop(error -> {}, /* separateIoThreads= */ false)) {
       Bucket bucket = Bucket.openReadOnly(loop, location, new Metrics());
-      var wait =
-          new StandbyImportWait(
-              bucket, new BlockingShard(bucket.getStore(), location.toString()), stallTimeout);
-      List<String> stalledStandbys = new ArrayList<>();
+      var store = new BlockingShard(bucket.getStore(), location.toString());
       for (StandbyRegistration registration : bucket.getRecord().getStandbysList()) {
-        ClusterLink standby = registration.getStandby();
-        if (!wait.waitForStandby(standby.getClusterId())) {
-          stalledStandbys.add(Standbys.describeLink(standby));
-        }
+        waitForStandby(store, registration.getStandby(), reporter);
       }
-      return stalledStandbys;
     }
   }
 
-  /** Returns false if the standby has stalled. */
-  private boolean waitForStandby(long standbyId) {
-    String prefix = StandbyNames.getImportPrefix(standbyId);
+  private static void waitForStandby(
+      BlockingShard store, ClusterLink standby, Consumer<String> reporter) {
+    String prefix = StandbyNames.getImportPrefix(standby.getClusterId());
     Set<String> pendingNames = new HashSet<>(store.listNames(prefix));
-    long cutTime = readCutTime(standbyId);
+    if (!pendingNames.isEmpty()) {
+      reporter.accept(
+          "the import is saved; waiting until the standby %s has copied %d organizations"
+              .formatted(Standbys.describeLink(standby), pendingNames.size()));
+    }
     long progressNanos = System.nanoTime();
     while (!pendingNames.isEmpty()) {
-      if (System.nanoTime() - progressNanos > stallTimeoutNanos) {
-        return false;
+      if (System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
+        reporter.accept(
+            ("warning: the standby %s has copied nothing for %d s, so 'promote --primary-lost' would lose %d organizations: check 'orgledger replicate', and repeat the import to wait again")
+                .formatted(
+                    Standbys.describeLink(standby),
+                    STALL_TIMEOUT.toSeconds(),
+                    pendingNames.size()));
+        return;
       }
       try {
         MILLISECONDS.sleep(POLL_MILLIS);
@@ -74,22 +67,9 @@ public final class StandbyImportWait {
         Thread.currentThread().interrupt();
         throw Futures.newFailure("interrupted before the standby has copied the imported keys");
       }
-      long previousCutTime = cutTime;
-      cutTime = readCutTime(standbyId);
-      if (pendingNames.retainAll(new HashSet<>(store.listNames(prefix)))
-          || cutTime > previousCutTime) {
+      if (pendingNames.retainAll(new HashSet<>(store.listNames(prefix)))) {
         progressNanos = System.nanoTime();
       }
     }
-    return true;
-  }
-
-  /** Returns 0 for a standby that is detached. */
-  private long readCutTime(long standbyId) {
-    return bucket.reloadRecord().getStandbysList().stream()
-        .filter(registration -> registration.getStandby().getClusterId() == standbyId)
-        .mapToLong(StandbyRegistration::getCutTime)
-        .findFirst()
-        .orElse(0);
   }
 }
