@@ -529,6 +529,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: testing
 
 - [The simulated release 0.3.0 damaged the history that it read](fixed/testing/simulated-release-damages-history.md)
+- [The simulator took a withdrawal for a replica that does not recover](fixed/testing/liveness-check-rejects-withdrawal.md)
 - [Tests that failed when the host stalled](fixed/testing/tests-measure-the-host.md)
 - [CI checked none of the newer models](fixed/testing/models-not-checked.md)
 - [`bench` passed although every write failed](fixed/testing/bench-passes-with-failed-writes.md)

@@ -3,6 +3,7 @@ package io.orgledger.testkit.simulation.swarm;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.page.StateSettings;
@@ -33,6 +34,10 @@ final class LivenessCheck {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A replica that the last fault has delayed stays withdrawn for 20 s. */
+  private static final Duration WITHDRAWAL_TIMEOUT = Duration.ofSeconds(25);
+
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
@@ -97,7 +102,9 @@ final class LivenessCheck {
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
 
     // An idle replica finds a seal that nobody has announced only at its next commit.
-    waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
+    waitUntilResolved(
+        () -> findReplica(replica -> !replica.isReady() && !isWithdrawn(replica), "not ready"),
+        WRITE_TIMEOUT);
     waitForJobs();
     checkWrites(keysWithJobs);
     checkReads(cluster::submitStoreRead);
@@ -111,6 +118,9 @@ final class LivenessCheck {
     waitUntilResolved(
         () -> cluster.getErasures().findPendingErasure(keys),
         ERASURE_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
+    waitUntilResolved(
+        () -> findReplica(LivenessCheck::isWithdrawn, "withdrawn"),
+        WITHDRAWAL_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
     blocking.waitUntilContained(blockCounts);
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
@@ -142,6 +152,10 @@ final class LivenessCheck {
     }
     world.runFor(STABLE_PERIOD);
     checkWrites(List.copyOf(keys));
+  }
+
+  private static boolean isWithdrawn(SimulatedReplica replica) {
+    return Replica.WITHDRAWN_REASON.equals(replica.getEngine().findUnreadyReason());
   }
 
   private void runPollInterval() {
