@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
@@ -24,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The framing of requests and answers, and the points at which a connection closes. */
 @Tag("slow")
@@ -117,7 +118,6 @@ class HttpConnectionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the answer after a half-close")
   void answersRequestOfHalfClosedConnection() throws IOException {
     members.completeOnTimeout(List.of(), 5, TimeUnit.SECONDS);
 
@@ -126,6 +126,73 @@ class HttpConnectionTest {
     assertThat(connection.readToEnd())
         .as("the answer after a half-close")
         .startsWith("HTTP/1.1 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void sendsLargeAnswerToHalfClosedConnection(int pipelinedCount) throws IOException {
+    String value = "x".repeat(1 << 20);
+    String body = "{'operations':[{'type':'put','name':'v','value':'" + value + "'}]}";
+    connection.sendText(
+        formatRequest("POST", "/v1/orgs/a/transactions", body)
+            .replace("HTTP/1.1", "HTTP/1.1\r\nIdempotency-Key: k"));
+    assertThat(connection.readAnswer()).startsWith("HTTP/1.1 200");
+
+    try (var reader = new RawConnection(server)) {
+      reader
+          .sendText(formatRequest("GET", "/v1/orgs/a/entries/v", "") + write.repeat(pipelinedCount))
+          .shutDownOutput();
+
+      assertThat(reader.readAnswer().length()).isGreaterThan(value.length());
+      for (int index = 0; index < pipelinedCount; index++) {
+        assertThat(reader.readAnswer()).startsWith("HTTP/1.1 200");
+      }
+    }
+  }
+
+  @Test
+  void closesHalfClosedConnectionAfterItsCompleteRequests() throws IOException {
+    // The default idle timeout exceeds the client's read timeout.
+    var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1);
+    try (var defaultServer =
+        LedgerServer.start(
+            cluster.getReplica(0), settings, new MemoryBudget(64 << 20), () -> false)) {
+      for (int partialLength : new int[] {0, 10, write.length() - 1}) {
+        String partial = write.substring(0, partialLength);
+        try (var pipelined = new RawConnection(defaultServer);
+            var incomplete = new RawConnection(defaultServer)) {
+          pipelined.sendText(write + PROBE + write + PROBE + partial).shutDownOutput();
+
+          for (int index = 0; index < 4; index++) {
+            assertThat(pipelined.readAnswer()).startsWith("HTTP/1.1 200");
+          }
+          assertThat(pipelined.readToEnd()).isEmpty();
+          assertThat(incomplete.sendText(partial).shutDownOutput().readToEnd()).isEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
+  void boundsConnectionsOfDisconnectedClients() throws IOException {
+    String pending = "GET /v1/members HTTP/1.1\r\nExpect: 100-continue\r\n\r\n";
+    List<RawConnection> clients = new ArrayList<>();
+    try {
+      for (int index = 0; index < 40; index++) {
+        clients.add(new RawConnection(server));
+        assertThat(clients.get(index).sendText(pending).readHead()).startsWith("HTTP/1.1 100");
+        clients.get(index).shutDownOutput();
+      }
+      assertThat(clients.get(0).readToEnd()).as("the oldest connection").isEmpty();
+
+      members.complete(List.of());
+
+      assertThat(clients.get(39).readToEnd()).startsWith("HTTP/1.1 200");
+    } finally {
+      for (RawConnection client : clients) {
+        client.close();
+      }
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -45,6 +46,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   private final AnswerPacer discardPacer;
   private final BooleanSupplier acceptsRequests;
   private final Permit connectionMemory;
+  private final HalfClosedConnections halfClosed;
+  private final Runnable closeAction = this::close;
   private final BufferReservation inputMemory;
   private final TransferDeadline deadline = new TransferDeadline();
   private @Nullable ChannelHandlerContext context;
@@ -56,6 +59,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
   private boolean answering;
   private boolean closing;
   private boolean unreadable;
+  private boolean inputEnded;
   private boolean discardPaused;
   private int maxHeadBytes;
   private long idleMillis;
@@ -67,7 +71,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       AnswerPacer pacer,
       AnswerPacer discardPacer,
       BooleanSupplier acceptsRequests,
-      Permit connectionMemory) {
+      Permit connectionMemory,
+      HalfClosedConnections halfClosed) {
+    this.halfClosed = halfClosed;
     this.decoder = decoder;
     this.dispatcher = dispatcher;
     this.queue = queue;
@@ -114,12 +120,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     boolean isBlocked = discardPaused || (decoder.isPaused() && decoder.hasBufferedInput());
     ChannelConfig config = getContext().channel().config();
     if (config.isAutoRead() == isBlocked) {
+      EpollReregistrar.addToChannel(getContext().channel());
       config.setAutoRead(!isBlocked);
     }
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext unusedContext) {
+  public void userEventTriggered(ChannelHandlerContext eventContext, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      checkEndOfInput();
+    }
+    eventContext.fireUserEventTriggered(event);
+  }
+
+  /** Closes a half-closed connection once all its complete requests are answered. */
+  private void checkEndOfInput() {
+    if (!inputEnded || !getContext().channel().isActive()) {
+      return;
+    }
+    if (decoder.isPaused()) {
+      EpollReregistrar.addToChannel(getContext().channel());
+      halfClosed.addConnection(closeAction);
+      getWriter().reportEndOfInput();
+    } else {
+      close();
+    }
+  }
+
+  /** Netty omits {@code channelInactive} if a channel closes while it is being deregistered. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext unusedContext) {
+    halfClosed.removeConnection(closeAction);
     inputMemory.release();
 
     if (receivingExchange != null) {
@@ -304,6 +336,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
       close();
     } else {
       decoder.setPaused(false);
+      checkEndOfInput();
     }
   }
 
@@ -311,6 +344,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Respo
     if (getContext().channel().isActive()) {
       decoder.setPaused(false);
       decoder.decodeBufferedInput(getContext().pipeline().context(decoder));
+      checkEndOfInput();
     }
   }
 

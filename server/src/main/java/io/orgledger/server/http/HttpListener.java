@@ -81,7 +81,8 @@ public final class HttpListener {
       Set<HttpConnection> connections,
       AdmissionQueue queue,
       AnswerPacer pacer,
-      AnswerPacer discardPacer) {}
+      AnswerPacer discardPacer,
+      HalfClosedConnections halfClosed) {}
 
   /** While {@code isReady} is false, every answer closes its connection. */
   public HttpListener(
@@ -109,7 +110,8 @@ public final class HttpListener {
               new AdmissionQueue(timer, System::nanoTime, dispatcher::isOverloaded),
               new AnswerPacer(nextTurn, dispatcher.getMemory()::isContended),
               // A discarded body holds no memory.
-              new AnswerPacer(nextTurn, /* isMemoryContended= */ () -> false)));
+              new AnswerPacer(nextTurn, /* isMemoryContended= */ () -> false),
+              new HalfClosedConnections()));
       Object unused =
           eventLoop.scheduleWithFixedDelay(
               () -> checkTimeouts(connections, idleTimeout.toMillis()),
@@ -127,6 +129,7 @@ public final class HttpListener {
             .channelFactory(vertx.transport().serverChannelFactory(/* domainSocket= */ false))
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             // Shares one pool of direct memory with the peer and store connections.
             .childOption(ChannelOption.ALLOCATOR, VertxByteBufAllocator.POOLED_ALLOCATOR)
             .childHandler(
@@ -181,7 +184,8 @@ public final class HttpListener {
             state.pacer(),
             state.discardPacer(),
             acceptsRequests,
-            permit);
+            permit,
+            state.halfClosed());
     channel.pipeline().addLast(connection);
     Set<HttpConnection> connections = state.connections();
     connections.add(connection);

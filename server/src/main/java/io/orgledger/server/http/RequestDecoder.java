@@ -3,6 +3,7 @@ package io.orgledger.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -112,6 +113,16 @@ final class RequestDecoder extends HttpRequestDecoder {
       Object last = messages.get(messages.size() - 1);
       requestEnded =
           LastHttpContent.EMPTY_LAST_CONTENT.equals(last) || last instanceof DefaultLastHttpContent;
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof ChannelInputShutdownEvent) {
+      // The superclass would discard the pipelined requests.
+      context.fireUserEventTriggered(event);
+    } else {
+      super.userEventTriggered(context, event);
     }
   }
 

@@ -56,6 +56,8 @@ final class ResponseWriter {
   private boolean ended;
   private boolean keepsAlive;
   private boolean omitsContent;
+  private boolean inputEnded;
+  private int closeListenerCount;
 
   ResponseWriter(ChannelHandlerContext context, BufferReservation reservation, Listener listener) {
     this.context = context;
@@ -67,9 +69,25 @@ final class ResponseWriter {
   Runnable addCloseListener(Runnable action) {
     ChannelFutureListener listener = future -> action.run();
     ChannelFuture closeFuture = context.channel().closeFuture().addListener(listener);
+    closeListenerCount++;
+    closeIfAbandoned();
     return () -> {
+      closeListenerCount--;
       Object unused = closeFuture.removeListener(listener);
     };
+  }
+
+  /** The client has disconnected or half-closed, and only a write could show which. */
+  void reportEndOfInput() {
+    inputEnded = true;
+    closeIfAbandoned();
+  }
+
+  /** A close listener cancels a long read, whose memory a disconnected client must not keep. */
+  private void closeIfAbandoned() {
+    if (inputEnded && closeListenerCount > 0) {
+      closeConnection();
+    }
   }
 
   EventExecutor getEventLoop() {

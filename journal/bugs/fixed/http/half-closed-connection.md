@@ -1,4 +1,4 @@
-# A half-closed HTTP connection gets no answer (open)
+# A half-closed HTTP connection got no answer
 
 A documented limit, reproduced on real processes by a developer, a model.
 
@@ -6,7 +6,7 @@ A documented limit, reproduced on real processes by a developer, a model.
 
 **Cause.** By default, Netty closes a channel at the end of its input.
 
-**Undone fix.** The server answers all complete requests, and then closes. The decoder keeps its pipelined input, which Netty would discard.
+**First fix.** The server answers all complete requests, and then closes. The decoder keeps its pipelined input, which Netty would discard.
 A client that has disconnected looks the same, so a new connection replaces a half-closed one at the connection limit.
 Otherwise clients that time out in a store outage could get the readiness probes refused.
 
@@ -18,4 +18,7 @@ A tester of that fix, a model, let 900 clients a second disconnect from requests
 and 47 of 74 writes to a healthy organization got 429, against none before. A half-close with TLS's close_notify still got no answer.
 Clients disconnect far more often than they half-close, and a write without an answer is safe to resend, so the fix was undone.
 
-**Test.** `HttpConnectionTest.answersRequestOfHalfClosedConnection`, an expected failure.
+**Fix.** The same, but each event loop keeps at most 32 such connections, and closes the oldest for a further one. Their memory no longer grows with the disconnects.
+A request that reads the history is still cancelled at the end of its input, since a disconnected client would otherwise keep that read's memory.
+
+**Tests.** `HttpConnectionTest.answersRequestOfHalfClosedConnection`, `sendsLargeAnswerToHalfClosedConnection`, `closesHalfClosedConnectionAfterItsCompleteRequests`, `boundsConnectionsOfDisconnectedClients`
