@@ -98,6 +98,5 @@ The ended round's log lists such a key until an acquire is saved (rules 9 and 49
 
 ## Open
 
-- A copy waits for a key's time, and blocks the other work on keys. If a replica whose clock and whose store's clock were ahead took an imported key and crashed at once, that lasts until the key's next write.
 - The primary's archive must be readable. A damaged file there stops a standby that has not copied it.
 - Request ids expire in a standby only when their key changes.

@@ -1,6 +1,7 @@
 package io.orgledger.internal.standby;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.ConcurrencyLimiter;
 import io.orgledger.internal.base.MemoryBudget;
@@ -20,6 +21,8 @@ import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.state.PagedStateStore;
 import io.orgledger.internal.store.PacedStore;
 import io.orgledger.internal.store.StoreClient;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +49,9 @@ final class KeyCopier {
   private static final int MAX_WAITING_BYTES = 32 << 10;
 
   private static final long CUT_POLL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** No copy waits for a time that is this far ahead of both the cut and this host's clock. */
+  private static final long MAX_TIME_LEAD_MICROS = SECONDS.toMicros(30);
 
   private final Replication replication;
   private final StandbyKeys keys;
@@ -97,6 +103,16 @@ final class KeyCopier {
         () ->
             callback.accept(
                 requests.stream().filter(request -> failedKeys.contains(request.key())).toList()));
+  }
+
+  /** The cut alone can lag far behind, and this host's clock can be wrong. */
+  private boolean isInFuture(long changeTime) {
+    long presentTime =
+        Math.max(
+            Progress.getCutTime(replication.getProgress()),
+            MILLISECONDS.toMicros(replication.scheduler.getWallMillis()));
+    return !Progress.isLossless(replication.getProgress())
+        && changeTime - presentTime > MAX_TIME_LEAD_MICROS;
   }
 
   private static long findZonalLogId(@Nullable StoredRoot stored) {
@@ -170,6 +186,12 @@ final class KeyCopier {
               round.end(new KeyRound.Damaged("the primary lacks version " + minVersion));
             } else if (loaded.state().getVersion() == 0) {
               round.finishWork();
+            } else if (isInFuture(loaded.state().getChangeTime())) {
+              // The wait would block all other keys. A missing key's copy is repeated.
+              round.end(
+                  new KeyRound.Damaged(
+                      "its last write has the future time "
+                          + Instant.EPOCH.plus(loaded.state().getChangeTime(), ChronoUnit.MICROS)));
             } else {
               zonalLogId = findZonalLogId(loaded.root());
               copyPages(round, pages, loaded.head(), loaded.state().encodeSnapshot());
