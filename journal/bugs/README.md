@@ -4,12 +4,12 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
+- [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
 - [One log that closes no time blocks all erasures (open)](open/stalled-log-blocks-erasures.md)
 - [A saturated link to the store saves few writes (open)](open/saturated-link-saves-few-writes.md)
 - [A duplicated put stores erased content again, until the last sweep](open/duplicated-upload-after-erasure.md)
-- [A half-closed HTTP connection gets no answer (open)](open/half-closed-connection.md)
 - [A command that halts the JVM stops every holder (open)](open/halting-command-stops-every-holder.md)
 - [An id applies again after 24 hours (open)](open/id-applies-again-after-a-day.md)
 - [A quick deploy of four replicas at the next scale's density failed writes (open)](open/deploy-at-double-density.md)
@@ -86,6 +86,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: http
 
+- [A half-closed HTTP connection got no answer](fixed/http/half-closed-connection.md)
 - [One sampled batch made spans for each of its writes](fixed/http/sampled-batch-floods-spans.md)
 - [Valid events were refused for a member or an encoding](fixed/http/valid-events-refused.md)
 - [`--tokens-file` did not cover the peer port, and an error quoted a token](fixed/http/tokens-file-misses-peer-port.md)
@@ -293,6 +294,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: operations
 
+- [The copy of a key with a future time blocked a standby](fixed/operations/future-key-blocks-standby.md)
 - [Partitions of two exports, and a truncated export of format 1, imported with exit code 0](fixed/operations/unverifiable-export-imports.md)
 - [An earlier release restored a newer export in part](fixed/operations/earlier-release-restores-part.md)
 - [After a restore and an import, a resent `collect` started a second collection](fixed/operations/export-omits-undone-collect.md)

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param cursor the {@link FeedPage#nextCursor} of the previous page, or null for the oldest change
  * @param limit the most changes of the page
  * @param endTime the inclusive upper bound of the changes' times, or null
- * @param partition one of up to {@link #MAX_PARTITION_COUNT} disjoint parts of the feed. A cursor
- *     is valid only for the partition that returned it
+ * @param partition one of up to {@link #MAX_PARTITION_COUNT} disjoint parts of the feed, whose keys
+ *     differ from those of {@link KeyPartition#containsKey}. A cursor is valid only for the
+ *     partition that returned it
  */
 public record FeedRequest(
     @Nullable String cursor, int limit, @Nullable Instant endTime, KeyPartition partition) {
