@@ -7,6 +7,7 @@ Found by an independent tester, a model, on real processes.
 **Cause.** The change export had only records, and an import has none.
 
 **Fix.** Each change export lists the organizations, and writes the invoices of those whose first write no export has had. A file beside the manifest has the hashes of the covered ones.
+The first version also wrote them after an erasure, or a rejection as the first write, which a tester's check of the feed reported.
 
 | Option, compared on paper | Why not |
 | --- | --- |

@@ -23,7 +23,9 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -64,6 +66,9 @@ final class InitialInvoices {
   /** The hashes of the organizations that need no initial invoices. */
   private LongStream.Builder coveredHashes = LongStream.builder();
 
+  /** The organizations whose changes since version 1 are all rejections. */
+  private final Map<String, Long> rejectionCountsByOrg = new HashMap<>();
+
   private long omittedCount;
 
   InitialInvoices(StoreReader reader, Consumer<String> problemListener) {
@@ -78,10 +83,18 @@ final class InitialInvoices {
     }
   }
 
-  /** An import can follow a rejection, but no applied write. */
+  /**
+   * An import can follow rejections, but no applied write. An erasure removes all earlier state.
+   */
   void addChange(Change change) {
-    if (change.getVersion() == 1 && change.findRejectionCode() == null) {
-      coveredHashes.add(Text.computeHash(change.getKey()));
+    String org = change.getKey();
+    boolean followsRejections =
+        change.getVersion() == rejectionCountsByOrg.getOrDefault(org, 0L) + 1;
+    if (followsRejections && change.findRejectionCode() != null) {
+      rejectionCountsByOrg.put(org, change.getVersion());
+    } else if (followsRejections || change.isErasure()) {
+      rejectionCountsByOrg.remove(org);
+      coveredHashes.add(Text.computeHash(org));
     }
   }
 

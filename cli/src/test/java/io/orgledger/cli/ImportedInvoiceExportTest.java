@@ -70,6 +70,21 @@ class ImportedInvoiceExportTest {
     }
   }
 
+  @Test
+  void addsNoLinesAfterRecordedRejectionOrErasure() throws Exception {
+    try (var deployment = new TestDeployment(directory)) {
+      importInvoice(deployment, "erased");
+      deployment.startReplica();
+      deployment.sendRequest("DELETE", "/v1/orgs/erased", "");
+      deployment.requestJson("POST", "/v1/orgs/rejected/invoices/absent/pay", "");
+      for (String org : List.of("erased", "rejected")) {
+        deployment.requestJson("POST", "/v1/orgs/" + org + "/invoices", INVOICE.formatted("new"));
+      }
+
+      assertThat(exportChanges(deployment, 1)).hasSize(4);
+    }
+  }
+
   /** The file has 8 bytes for each organization that no later export reads. */
   @Test
   void coversKeyOfApplicationButNotEmptyKey() throws Exception {
