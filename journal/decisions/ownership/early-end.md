@@ -56,7 +56,7 @@ Release 0.3.0 had 92, 93 and 91 ms on the same kind of machine, on another day. 
 - **Every write still has an open log.** A sealed holder that does not know it can end its round early, but it offers only saved writes, and the head's ETag decides against another takeover. `reserved.pml` has that case, and three mutants.
 - **The audit needs the offer.** The simulator shows it every offer, so it rejects a write that lands after one, and a round that starts without one. A real store's trail has no messages. There the head's `precedes_release` stands for the offer,
   and a reserved head for its holder's consent. A late write is then found only if it lands after the next round has started, or is missing from it.
-  Both stand for an offer only at feature level 4, and the holder's log must have the release within 32 batches (`EarlyEndAudit`).
+  Both stand for an offer only at feature level 4, and the holder's second root after it must have the release (`EarlyEndAudit`). A bound of 32 batches was wrong: a stalled stream has any number of unsaved ones, and one seed had 38.
 - **A round in custody can now lack its saved release.** One caller [relied on the opposite](../../bugs/fixed/ownership/early-end-lists-round-twice.md).
 - It needs feature level 4, since a successor of 0.3.0 would not set that field.
 

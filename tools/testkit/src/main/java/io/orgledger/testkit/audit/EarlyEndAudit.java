@@ -4,6 +4,8 @@ import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Listing;
+import io.orgledger.internal.proto.LogState;
+import io.orgledger.internal.proto.Root;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.testkit.audit.LogContents.Range;
 import java.util.ArrayDeque;
@@ -15,13 +17,16 @@ import java.util.function.Supplier;
 
 /** Checks that a round ends early only at feature level 4, and that its release follows. */
 final class EarlyEndAudit {
-  /** The release precedes the offer in the log's queue, so only earlier batches land before it. */
-  private static final int MAX_RELEASE_DELAY_BATCHES = 32;
+  /**
+   * The release is queued before the offer. A holder has one root in flight, so the root after that
+   * one has the release. Any number of earlier batches can still land in segments.
+   */
+  private static final int MAX_ROOT_COUNT_WITHOUT_RELEASE = 1;
 
   private final Supplier<FeatureLevel> featureLevel;
   private final Map<Long, Queue<EarlyEnd>> endsByLogId = new HashMap<>();
 
-  private record EarlyEnd(String key, long round, long lastBatch) {}
+  private record EarlyEnd(String key, long round, long rootSequence) {}
 
   EarlyEndAudit(Supplier<FeatureLevel> featureLevel) {
     this.featureLevel = featureLevel;
@@ -38,14 +43,16 @@ final class EarlyEndAudit {
         level.getNumber());
     endsByLogId
         .computeIfAbsent(head.getLogId(), unused -> new ArrayDeque<>())
-        .add(new EarlyEnd(head.getKey(), head.getRound(), log.getLastBatch()));
+        .add(new EarlyEnd(head.getKey(), head.getRound(), log.getRoot().getSequence()));
   }
 
   void auditReleases(long logId, LogContents log) {
     Queue<EarlyEnd> ends = endsByLogId.get(logId);
+    Root root = log.getRoot();
     while (ends != null
         && !ends.isEmpty()
-        && log.getLastBatch() - ends.element().lastBatch() > MAX_RELEASE_DELAY_BATCHES) {
+        && root.getState() == LogState.LOG_STATE_OPEN
+        && root.getSequence() - ends.element().rootSequence() > MAX_ROOT_COUNT_WITHOUT_RELEASE) {
       EarlyEnd end = ends.remove();
       List<Range> ranges = log.getRanges(end.key());
       check(
@@ -55,12 +62,12 @@ final class EarlyEndAudit {
                       range ->
                           range.round() == end.round()
                               && range.listing() != Listing.LISTING_ACQUIRED),
-          "rule 65: key=%s: round %d has ended at batch %d of log %016x, and has no release at %d",
+          "rule 65: key=%s: round %d has ended at root %d of log %016x, and has no release at %d",
           end.key(),
           end.round(),
-          end.lastBatch(),
+          end.rootSequence(),
           logId,
-          log.getLastBatch());
+          root.getSequence());
     }
   }
 }

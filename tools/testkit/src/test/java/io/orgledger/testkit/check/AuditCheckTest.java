@@ -96,6 +96,8 @@ class AuditCheckTest {
   @ValueSource(booleans = {false, true})
   void acceptsEarlyEndWhoseReleaseFollows(boolean isReserved) {
     endRoundEarly(4, isReserved);
+    // The root in flight has the batches that a stalled stream has left unsaved.
+    commitEmptyBatches(firstLog);
     commitRecord(firstLog, createRecord(1, 1, 1).setListing(Listing.LISTING_RELEASED));
     commitEmptyBatches(firstLog);
     assertThat(findings.getExamples(Property.STORE_ORDER)).isEmpty();
@@ -105,7 +107,8 @@ class AuditCheckTest {
   @ValueSource(booleans = {false, true})
   void detectsEarlyEndWithoutRelease(boolean isReserved) {
     endRoundEarly(4, isReserved);
-    commitEmptyBatches(firstLog);
+    putRoot(firstLog.setSequence(firstLog.getSequence() + 1));
+    putRoot(firstLog.setSequence(firstLog.getSequence() + 1));
     assertViolation("has no release");
   }
 
