@@ -38,3 +38,9 @@ which [rule 20](../../decisions/commit/late-put-after-erasure.md) covers (`Erasu
 **A log's sweeper remembers each tombstone.** An open log has tombstones only for unresolved puts and for the fences of its group's dead logs. The set is no larger than the listing that each sweep holds anyway.
 
 **Two concurrent declarations of destroyed buckets need no `--accept-data-loss`.** Both can be stored, but a seal drops writes only after a root that such a command has named.
+
+**An acknowledgement during a holder's read of its own log lists an early-ended round twice.** The simulator reaches that, with the drop of the first entry saved or not. It does no harm: the first entry has left the custody,
+so the second replaces nothing, and the answer to its offer drops it a second later. An erasure completes meanwhile (`EarlyEndScenarioTest.dropsRoundThatIsAcknowledgedWhileHolderReadsItsOwnLog`). A reserved round was not tried.
+
+**Any failed handshake counts as a key rotation, and so delays the yield in a partition.** Not reproduced. A timeout or a closed connection never completes the handshake's future, so only a refusal counts (`PeerKeysTest.suspectsRotationAfterRefusalButNotAfterInterruptedHandshake`).
+By the code, a failed GET of an unknown peer's key also gives a refusal. That needs a store fault beside the partition, and was not tried.

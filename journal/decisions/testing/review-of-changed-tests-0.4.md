@@ -61,3 +61,54 @@ At a121e483, without the production invariants. For the last column, the simulat
 | Both mutants of rule 65 | Rule 65 | Rule 65 |
 
 So a trail still shows these defects when a write is in flight. It no longer shows the wrong order by itself.
+
+## Second review
+
+Another model, which also wrote none of the changes, covered the table above, the older weakened tests of the audit, and the remaining removed lines from 9454e765 to 39132580.
+
+### Restored
+
+| Test | What was weaker | Now |
+| --- | --- | --- |
+| `StoreAudit`, rules 2 and 34 | The first two rows above | 4415620f has all four checks. Its bound of 32 batches for the release [failed a correct run](../../bugs/fixed/testing/early-end-audit-counts-batches.md), and is now the holder's second root |
+| `JobUndoTest`, `HedgingScenarioTest`, `StageTimingScenarioTest` | The next two rows | The original sequence is an expected failure. The other two have a case at level 4 with an unsaved write |
+| `SimulatedCluster`, store reads (13ab0f92) | Any read could be `unavailable` once a zonal bucket had had a put | Only if a zonal bucket has had a fault since the read began, or has lost data |
+| `LedgerRun`, two slow clocks (fd3ce9a8) | A step excused the rejections of the whole run | Only those that end after it. The guarantees assume one right clock, and the exemption covers two codes, for times that both clocks showed as future |
+| `StreamScenarioTest`, `ShardProbeTest` | Expected failures had become tests that assert the leftover object | Both are back beside those tests. The probe's object is a known issue |
+| `FailoverClassLoadingTest` (c99514a6) | 60 classes | 40. The most that was [measured](../../bugs/fixed/testing/tests-measure-the-host.md) is 29 |
+| The acceptance `EntryModel` | Any offset from 10^15 on, and it had no test | The offset is a millisecond within a second of the `promote` call. `PromotionCheckTest` has four wrong ones |
+| `BlockedErasureScenarioTest` (53d41549) | Head puts failed only with the records in heads of 0.3.0 | Also with the default settings, after a crash and after a drain |
+| `ReplicationScenarioTest` (53d41549) | Every case moved to the settings of 0.3.0, and `copiesKeysOfStoppedFleet` was deleted | `DefaultReplicationScenarioTest` repeats all with the defaults, and that case is back. The two other deleted cases tested a permit that no longer exists |
+| The recovery simulation's `Accounts` (b4fb9fbe) | After one restore, any later one could be refused for a removed invoice | Only one whose target precedes the latest restore, as the refusal says |
+
+### As strict
+
+| Test | Reason |
+| --- | --- |
+| `HealthTest`, a hot key (e736f272) | It asserts that no trial seals the replica. The first trial is its precondition, and no promise bounds its time. The load now lasts 12 s after it, so never less than before |
+| `HealthTest`, other cases | One has lost its `@ExpectedFailure`, and one expects the seal earlier |
+| `PrimaryLossCheck` | It drops only answers above the cut's version, after checking that each ended after the cut. Their versions are reused, so no replay could include them. CI now runs both promotions (9ad83b7e) |
+| The soak's `--transfers` | The flag only adds an application, and the workload only gained requests. The chaos and acceptance runs keep the defaults |
+| Mutants with a scenario | Of 156, only two ever ran on random seeds: one of rule 7, and one of rule 40. The others were added with their scenario, so no detection was lost. Without their scenarios, seeds 349 and 6 still catch those two. Whether seeds would catch the other 154 was not tried |
+| `LivenessCheck` (1ade3f81, fe5156d6) | With the default pages the deadlines are unchanged. On tiny pages the wait ends after 30 s without fewer id runs, and each segment keeps its 2 minutes. A timed-out write is excused only if a second one is refused at the key limit, for a key without a holder |
+| `WarmUpTest` (ff873dc5) | The single key no longer exists: the warm-up repeats its failover until a key comes from the sealed log. The successor also gets keys by handoffs, so other causes are right |
+| `StandbySimulation` | It only gained a check. The keys that it omits are those of interrupted imports |
+| `model/standby.pml` | The exemption of a late write is gone from its assertion, with the head writes. `MUTANT_NO_HEAD_WRITE_SEARCH` went with them; `ReplicationScenarioTest` covers that search. Mutants must fail within a smaller bound. The full search keeps its bound |
+| `model/restore.pml` | Outside a mutant and the new step, `held` is `version` and `own` is 0, so the old assertions are the same. It has one more |
+| `model/check.sh` | The quick list grew from 28 searches to 237, and lost none. The full list lost only that mutant |
+| `.ci/run` | The same checks and arguments on fewer cores each, and one more release |
+| The rest of acceptance/ | Renamed flags of `promote`, and helpers that take a parameter |
+| `FeatureLevelScenarioTest` | The same cases rise from level 2 to 4, and `FeatureLevel3ScenarioTest` repeats them from 3 |
+| `ArchiveScenarioTest` | The one case with a record in a head needs the setting that creates it |
+| `PastReadCheck`, `ArchiveCheck` | They use the time of the write, which the audit checks against the head. `PastReadCheck` has lost its exemption |
+| Mutant `rule3/prefetch-without-later-records` | It now keeps the prefetched records and drops only the later ones, which is harder to detect |
+
+### Still weaker
+
+| Test | What it misses | Why it stays |
+| --- | --- | --- |
+| `WriterChoiceFleetTest`, a drain (6a508090) | A sum of 32 to 37 roots | The bound of 31 depended on the phase of the periodic roots: 8 of 10 seeds exceeded it before the change. The bound for each replica is derived, and also forbids a fallback |
+| `WriterChoiceFleetTest`, a settled fleet (05f493b9) | A sum of 27 to 32 roots | A log in its own stream deliberately commits every 0.5 s. The new bound is the exact count for one stream, and the test also forbids any new grant |
+| `WeightControllerTest` | Overloaded peers of 0.3.0 | The guard was removed, so such a case would only assert its absence. It costs latency during an upgrade |
+| `GracefulStopTest` (ff2357e3) | A real drain that overruns by less than 12 s outside the engine, as in closing its threads | A bound on real time measures the host. `DrainTimeoutScenarioTest` allows the engine no margin |
+| `IncompleteRecordTest` (39132580) | A large command that takes over 1 s | The same. The test is about change records |

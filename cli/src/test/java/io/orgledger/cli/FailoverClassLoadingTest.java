@@ -23,7 +23,7 @@ final class FailoverClassLoadingTest {
   private static final Pattern LOAD_LINE = Pattern.compile("\\[(\\d+)ms] (\\S+) source: ");
 
   /** Branches that depend on timing link a few lambdas. Without the warm-up, over 250 load. */
-  private static final int MAX_CLASS_COUNT = 60;
+  private static final int MAX_CLASS_COUNT = 40;
 
   private static final List<String> FAILOVER_CLASSES =
       List.of(

@@ -51,12 +51,11 @@ public final class Checker {
     roundCount +=
         calls.stream().mapToLong(Call::getRound).filter(round -> round > 0).distinct().count();
     InvoiceNumbers numbers = InvoiceNumbers.createWithoutGap(findings);
-    long cutVersion = Long.MAX_VALUE;
+    PrimaryLossCheck lossCheck = null;
     if (primaryLoss != null) {
-      var lossCheck = new PrimaryLossCheck(findings, primaryLoss, orgCalls);
+      lossCheck = new PrimaryLossCheck(findings, primaryLoss, orgCalls);
       orgCalls = lossCheck.checkCut();
       numbers = lossCheck.createInvoiceNumbers();
-      cutVersion = lossCheck.getCutVersion();
     }
     var requestIds = new RequestIdCheck(findings);
     if (orgCalls.stream().anyMatch(call -> call.getKind() == Kind.RESTORE)) {
@@ -66,7 +65,7 @@ public final class Checker {
     OrgHistory history = new OrgHistory(orgCalls, requestIds.findSavedWrites(orgCalls));
     new OrderCheck(findings, history).checkOrder();
     new SubmissionCheck(findings, history).checkSubmissions();
-    new ReplayCheck(findings, history, numbers, cutVersion).replayHistory();
+    new ReplayCheck(findings, history, numbers, lossCheck).replayHistory();
     if (history.hasSettlements()) {
       new SettlementCheck(findings, history).checkSettlements();
     }

@@ -11,26 +11,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The application's entries in one organization. */
 final class EntryModel {
   private record Entry(String name, JsonNode value, long version) {}
 
-  /** An epoch time in microseconds, and so above every version that a primary can have lost. */
-  private static final long MIN_VERSION_OFFSET = 1_000_000_000_000_000L;
-
   private final Findings findings;
-  private final long cutVersion;
+  private final @Nullable PrimaryLossCheck loss;
 
   /** What {@code entry_version} adds to each version after the cut, or 0 until a read shows it. */
   private long versionOffset;
 
   private Map<String, Entry> entries = new TreeMap<>();
 
-  /** {@code cutVersion} is the last version from a lost primary, or {@link Long#MAX_VALUE}. */
-  EntryModel(Findings findings, long cutVersion) {
+  EntryModel(Findings findings, @Nullable PrimaryLossCheck loss) {
     this.findings = findings;
-    this.cutVersion = cutVersion;
+    this.loss = loss;
   }
 
   void applyTransaction(Call call) {
@@ -88,8 +85,9 @@ final class EntryModel {
             .toList();
     for (Entry entry : actual) {
       Entry written = entries.get(entry.name());
-      if (versionOffset == 0 && written != null && written.version() > cutVersion) {
+      if (versionOffset == 0 && written != null && loss != null && isAfterCut(written)) {
         versionOffset = entry.version() - written.version();
+        loss.checkVersionOffset(versionOffset, read);
       }
     }
     List<Entry> expected =
@@ -100,9 +98,15 @@ final class EntryModel {
   }
 
   private long computeEntryVersion(Entry entry) {
-    return entry.version() > cutVersion
-        ? entry.version() + Math.max(MIN_VERSION_OFFSET, versionOffset)
-        : entry.version();
+    if (!isAfterCut(entry)) {
+      return entry.version();
+    }
+    // A caller that has not read an entry since the cut cannot know its version.
+    return versionOffset == 0 ? -1 : entry.version() + versionOffset;
+  }
+
+  private boolean isAfterCut(Entry entry) {
+    return loss != null && entry.version() > loss.getCutVersion();
   }
 
   private boolean isSatisfied(JsonNode condition) {

@@ -15,6 +15,9 @@ import java.util.List;
  * @param calls all calls of the organization
  */
 record PrimaryLossCheck(Findings findings, Call promotion, List<Call> calls) {
+  /** The recorder's clock is monotonic, and so does not follow adjustments of the wall clock. */
+  private static final long MAX_CLOCK_ERROR_MICROS = 1_000_000;
+
   /** Returns the calls without the lost answers. */
   List<Call> checkCut() {
     long cutMicros =
@@ -39,6 +42,18 @@ record PrimaryLossCheck(Findings findings, Call promotion, List<Call> calls) {
       }
     }
     return calls.stream().filter(call -> !isLost(call)).toList();
+  }
+
+  /** Checks what {@code entry_version} adds to the versions after the cut in {@code read}. */
+  void checkVersionOffset(long offset, Call read) {
+    findings.checkThat(
+        Guarantee.TRANSACTIONS,
+        offset % 1000 == 0
+            && offset >= promotion.startMicros() - MAX_CLOCK_ERROR_MICROS
+            && offset <= promotion.endMicros() + MAX_CLOCK_ERROR_MICROS,
+        "entry_version to add the millisecond of the promotion, in epoch microseconds",
+        "an offset of " + offset,
+        read);
   }
 
   InvoiceNumbers createInvoiceNumbers() {

@@ -5,6 +5,7 @@ import io.orgledger.acceptance.history.Json;
 import io.orgledger.acceptance.history.Kind;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the saved writes to a sequential model in version order, and compares every result, read
@@ -18,12 +19,16 @@ final class ReplayCheck {
   private final EntryModel entries;
   private final boolean hasInvoiceJob;
 
-  ReplayCheck(Findings findings, OrgHistory history, InvoiceNumbers numbers, long cutVersion) {
+  ReplayCheck(
+      Findings findings,
+      OrgHistory history,
+      InvoiceNumbers numbers,
+      @Nullable PrimaryLossCheck loss) {
     this.history = history;
     List<Call> jobs = history.listWrites(Kind.PUT_JOB);
     usage = new UsageModel(findings, jobs.stream().map(job -> job.request().target()).toList());
     invoices = new InvoiceModel(findings, usage, numbers, history.listCalls(Kind.WEBHOOK));
-    entries = new EntryModel(findings, cutVersion);
+    entries = new EntryModel(findings, loss);
     hasInvoiceJob = jobs.stream().anyMatch(job -> JobCheck.getActionType(job).equals("invoice"));
   }
 

@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Puts one defect at a time into the history of a promotion without the primary. */
 final class PromotionCheckTest {
@@ -76,6 +78,28 @@ final class PromotionCheckTest {
   }
 
   @Test
+  void acceptsEntryVersionWithTimeOfPromotion() {
+    addEntryAfterCut(getPromotionMicros());
+
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000_000, 1, 60_000_000})
+  void reportsEntryVersionWithOtherOffset(long errorMicros) {
+    addEntryAfterCut(getPromotionMicros() + errorMicros);
+
+    assertViolation("TRANSACTIONS: expected entry_version to add");
+  }
+
+  @Test
+  void reportsEntryVersionWithoutOffset() {
+    addEntryAfterCut(0);
+
+    assertViolation("TRANSACTIONS: expected entry_version to add");
+  }
+
+  @Test
   void allowsNoLossInPlannedPromotion() {
     history.setTarget("promotion", "planned");
 
@@ -98,6 +122,31 @@ final class PromotionCheckTest {
         id,
         "{" + content + "}",
         content + ",'total':7,'status':'open','number':" + number + "," + position);
+  }
+
+  private long getPromotionMicros() {
+    return history.getTimeOf("promotion").toEpochMilli() * 1000;
+  }
+
+  private void addEntryAfterCut(long versionOffset) {
+    history.removeStep("final usage");
+    history.setPhase(Phase.LOAD);
+    history.addWrite(
+        "transaction",
+        Kind.TRANSACTION,
+        "",
+        "{'operations':[{'type':'add','name':'n','amount':4}]}",
+        "'results':[{'value':'4'}]," + formatPosition(2, 6));
+    history.setPhase(Phase.FINAL);
+    history.addRead(
+        "entries",
+        Kind.LIST_ENTRIES,
+        "'entries':[{'name':'n','value':'4','entry_version':%d}],%s"
+            .formatted(6 + versionOffset, formatPosition(2, 6)));
+    history.addRead(
+        "final usage",
+        Kind.READ_USAGE,
+        "'meters':{'api':{'total':'3','unbilled':'3'}}," + formatPosition(2, 6));
   }
 
   private void setCutDuring(String label) {

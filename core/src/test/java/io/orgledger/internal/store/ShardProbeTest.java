@@ -3,6 +3,7 @@ package io.orgledger.internal.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -32,6 +33,14 @@ class ShardProbeTest {
   void deletesObjectThatItsPutStored() {
     assertThat(sendProbe(Runnable::run).hasSucceeded()).isTrue();
     assertThat(List.copyOf(objects.keySet())).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "objects after lost responses")
+  void leavesNoObjectIfResponsesAreLost() {
+    sendProbe(callback -> {});
+
+    assertThat(List.copyOf(objects.keySet())).as("objects after lost responses").isEmpty();
   }
 
   @Test

@@ -23,6 +23,11 @@ import io.orgledger.internal.store.ObjectStore;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.tcp.ClientAccess.Level;
 import io.vertx.core.Promise;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -34,6 +39,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +74,43 @@ class PeerKeysTest {
 
     assertThat(replica.events).isEmpty();
     assertThat(reader.events).doesNotContain(MESSAGE);
+  }
+
+  /** A suspected rotation delays the yield of a replica in a partition. */
+  @Test
+  void suspectsRotationAfterRefusalButNotAfterInterruptedHandshake() throws Exception {
+    Peer replica = new Peer(/* canWrite= */ true);
+    Peer reader = new Peer(/* canWrite= */ false);
+    byte[] challenge =
+        HandshakeChallenge.newBuilder()
+            .setProtocolVersion(Handshake.PROTOCOL_VERSION)
+            .setNonce(SecretProof.createAcceptorNonce())
+            .setPublicKey(replica.keys.getIdentity().publicKey)
+            .setOffersTls(true)
+            .build()
+            .toByteArray();
+    var checksum = new CRC32C();
+    checksum.update(challenge);
+
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      replica.loop.execute(
+          () -> replica.network.send("127.0.0.1:" + server.getLocalPort(), MESSAGE));
+      try (Socket socket = server.accept()) {
+        var output = new DataOutputStream(socket.getOutputStream());
+        output.writeInt(challenge.length);
+        output.write(challenge);
+        output.writeInt((int) checksum.getValue());
+        var input = new DataInputStream(socket.getInputStream());
+        assertThat(HandshakeProof.parseFrom(input.readNBytes(input.readInt())).getRequestsTls())
+            .isTrue();
+      }
+    }
+
+    assertThat(replica.events.take()).isEqualTo(FAILURE);
+    assertThat(replica.keys.isRotating()).isFalse();
+    replica.sendMessage(reader);
+    assertThat(replica.events.take()).isEqualTo(FAILURE);
+    assertThat(replica.keys.isRotating()).isTrue();
   }
 
   @Test

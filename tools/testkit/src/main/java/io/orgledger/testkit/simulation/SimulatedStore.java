@@ -75,6 +75,8 @@ public final class SimulatedStore {
   private LatencyModel latency = LatencyModel.S3_STANDARD;
 
   private @Nullable String zonalName;
+  private long latestFaultNanos = Long.MIN_VALUE;
+  private boolean hasLostData;
   private int listPageSize = 1000;
   private long clockOffsetMillis;
   private Predicate<String> versionedNames = name -> false;
@@ -102,6 +104,7 @@ public final class SimulatedStore {
   /** Replaces the contents, as a bucket does that comes back empty or with old data. */
   public void restoreObjects(Map<String, Found> contents) {
     world.traceEvent(() -> zonalName + " comes back with " + contents.size() + " objects");
+    hasLostData = true;
     objects.clear();
     objects.putAll(contents);
     observers.forEach(Observer::onRestored);
@@ -169,6 +172,14 @@ public final class SimulatedStore {
   public boolean wasHiddenSince(String name, long startNanos) {
     return hiddenNames.contains(name)
         || restoreNanosByName.getOrDefault(name, Long.MIN_VALUE) >= startNanos;
+  }
+
+  /**
+   * Returns whether a request since {@code startNanos} has had a fault or a delay, or the bucket
+   * has ever lost data.
+   */
+  public boolean hasFailedSince(long startNanos) {
+    return hasLostData || latestFaultNanos >= startNanos;
   }
 
   /** Sets the limits, except the idle timeout, since there are no connections. */
@@ -287,6 +298,7 @@ public final class SimulatedStore {
     for (Iterator<HeldRequest> holds = pendingHolds.iterator(); holds.hasNext(); ) {
       if (holds.next().tryCapture(call)) {
         holds.remove();
+        latestFaultNanos = world.getNanos();
         world.traceEvent(() -> request + " held");
         call.scheduleFailure(timeoutNanos, TIMEOUT);
         return;
@@ -301,6 +313,9 @@ public final class SimulatedStore {
       fault = StoreFault.THROTTLE;
     }
     traceFault(request, fault);
+    if (fault != StoreFault.NONE || delayNanos > 0) {
+      latestFaultNanos = world.getNanos();
+    }
 
     long totalNanos =
         request.method() == Method.GET || request.method() == Method.LIST

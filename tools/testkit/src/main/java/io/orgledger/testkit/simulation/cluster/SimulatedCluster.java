@@ -24,7 +24,6 @@ import io.orgledger.testkit.simulation.Machine;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedStore;
 import io.orgledger.testkit.simulation.SimulatedWorld;
-import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.ClockAudit;
 import io.orgledger.testkit.simulation.model.ErasureCheck;
@@ -74,12 +73,14 @@ public final class SimulatedCluster {
   private double javaClientShare;
   private double deliveryFailureProbability;
   private boolean damageAllowed;
-  private long earliestAgreedMillis = Long.MAX_VALUE;
+  private final List<ClockStep> clockSteps = new ArrayList<>();
   private long nextActionId = 1;
   private long nextAttemptId = 1;
 
   /** A write that can be submitted any number of times. */
   public record ClientWrite(String key, RequestId requestId, Action action) {}
+
+  private record ClockStep(long nanos, long latestClockMillis) {}
 
   public SimulatedCluster(SimulatedWorld world, ClusterSettings settings) {
     this.world = world;
@@ -221,16 +222,18 @@ public final class SimulatedCluster {
   public void recordClockStep() {
     for (SimulatedReplica replica : getLiveReplicas()) {
       SimulatedProcess process = replica.getProcess();
-      earliestAgreedMillis =
-          Math.min(
-              earliestAgreedMillis,
-              Math.max(process.getWallMillis(), process.getStore().getClockMillis()));
+      long latestMillis = Math.max(process.getWallMillis(), process.getStore().getClockMillis());
+      clockSteps.add(new ClockStep(world.getNanos(), latestMillis));
     }
   }
 
-  /** Returns whether a step has put the clocks of both a replica and the store before a time. */
-  public boolean haveBothClocksPreceded(long epochMillis) {
-    return earliestAgreedMillis < epochMillis;
+  /**
+   * Returns whether a step up to {@code endNanos} has put the clocks of both a replica and the
+   * store before {@code epochMillis}.
+   */
+  public boolean haveBothClocksPreceded(long epochMillis, long endNanos) {
+    return clockSteps.stream()
+        .anyMatch(step -> step.nanos() <= endNanos && step.latestClockMillis() < epochMillis);
   }
 
   /** Returns every replica that was ever started. */
@@ -319,7 +322,7 @@ public final class SimulatedCluster {
                     || response.getStatus() == Response.Status.STATUS_READ
                     // Rule 31 can leave a read undecided until the seal. It then times out.
                     || (response.getErrorCode().equals(ErrorCodes.UNAVAILABLE)
-                        && hasZonalRequests())
+                        && hasZonalBucketFailedSince(startNanos))
                     || world.getStore().wasHiddenSince(ObjectNames.getHeadName(key), startNanos),
                 "promise 4: key=%s: a store read failed: %s",
                 key,
@@ -329,9 +332,9 @@ public final class SimulatedCluster {
     return call;
   }
 
-  private boolean hasZonalRequests() {
+  private boolean hasZonalBucketFailedSince(long startNanos) {
     return world.getZones().getBuckets().stream()
-        .anyMatch(bucket -> bucket.getRequestCount(StoreRequest.Method.PUT) > 0);
+        .anyMatch(bucket -> bucket.hasFailedSince(startNanos));
   }
 
   /** Lets store reads fail, for tests that damage an object. */

@@ -148,13 +148,16 @@ public final class LedgerRun {
     // An attempt that does not record its time has none after the start.
     long millis =
         attempt.getTimeMillis() == 0 ? SimulatedWorld.START_WALL_MILLIS : attempt.getTimeMillis();
+    // The recorded times are rounded down to microseconds.
+    long endMicros = attempt.getStartMicros() + attempt.getDurationMicros() + 1;
+    long endNanos = (endMicros - SimulatedWorld.START_WALL_MILLIS * 1_000) * 1_000;
     return switch (attempt.getKind()) {
       case INVOICE, PERIOD_INVOICE ->
           attempt.getErrorCode().equals(ErrorCodes.INVALID)
-              && cluster.haveBothClocksPreceded(millis - MAX_PERIOD_END_LEAD.toMillis());
+              && cluster.haveBothClocksPreceded(millis - MAX_PERIOD_END_LEAD.toMillis(), endNanos);
       case EVENT, PERIOD_EVENT ->
           attempt.getErrorCode().equals(ErrorCodes.OUTSIDE_WINDOW)
-              && cluster.haveBothClocksPreceded(millis - RetentionPeriods.FUTURE_MILLIS);
+              && cluster.haveBothClocksPreceded(millis - RetentionPeriods.FUTURE_MILLIS, endNanos);
       default -> false;
     };
   }

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The erasure of a healthy key of replica c, after replica a has crashed with another key. */
 class BlockedErasureScenarioTest {
@@ -91,6 +93,22 @@ class BlockedErasureScenarioTest {
     failPutsOfHeadWithWrite();
 
     assertErasureCompletes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesWhileTakeoverOfAnotherKeyCannotPutItsHead(boolean holderCrashes) {
+    scenario.store.addRule(request -> request.isPut(HEAD_NAME), StoreFault.FAIL, Duration.ZERO);
+    if (holderCrashes) {
+      crashing.getProcess().crash();
+    } else {
+      crashing.drain(Scenario.TIMEOUT);
+    }
+    scenario.waitUntil(() -> !crashing.getProcess().isAlive() || !crashing.holdsKey(KEY));
+    scenario.submitWrite(survivor);
+
+    assertErasureCompletes();
+    assertThat(scenario.getHead().getLogId()).isEqualTo(crashing.getLogId());
   }
 
   @Test

@@ -9,13 +9,18 @@ import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Offer;
 import io.orgledger.internal.proto.PeerMessage;
 import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
+import io.orgledger.testkit.simulation.StoreRequest;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A holder offers a key whose writes are saved before it has saved the release (rule 65). */
 class EarlyEndScenarioTest {
@@ -136,6 +141,56 @@ class EarlyEndScenarioTest {
     scenario.world.waitUntil(
         () -> scenario.getHead().getSnapshot().getCompletedErasure().getVersion() == 4,
         Duration.ofMinutes(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsRoundThatIsAcknowledgedWhileHolderReadsItsOwnLog(boolean isDropSaved) {
+    holder.drain(TIMEOUT);
+    scenario.waitForLogState(holder.getLogId(), LogState.LOG_STATE_RETIRED);
+    scenario.saveWrites(successor, 1);
+    Runnable repairHeadPuts =
+        scenario.store.addRule(
+            request -> request.clientAddress().equals("a") && request.isPut(HEAD_NAME),
+            StoreFault.FAIL,
+            Duration.ZERO);
+    Runnable repairCommits = failCommits(successor);
+    SimulatedReplica joiner = scenario.cluster.startReplica("a", "a");
+    scenario.waitUntil(() -> !successor.holdsKey(KEY));
+    joiner.getProcess().crash();
+    Call write = scenario.submitWrite(successor);
+    List<HeldRequest> logReads = new ArrayList<>();
+    long logId = successor.getLogId();
+    String rootName = ObjectNames.getRootName(logId);
+    Predicate<StoreRequest> isLogRead =
+        request -> request.clientAddress().equals("b") && request.isGet(rootName);
+    // The takeover reads the head and the log twice before it releases the round.
+    scenario.runAtRequest(isLogRead, 1, () -> logReads.add(scenario.store.holdNext(isLogRead)));
+    scenario.waitUntil(() -> !logReads.isEmpty() && logReads.get(0).isCaptured());
+    Duration responseDelay = Duration.ofMillis(1400);
+    logReads.get(0).release(responseDelay);
+    scenario.world.schedule(responseDelay.plusMillis(10).toNanos(), scenario.store::heal);
+    scenario.store.addRule(isLogRead, StoreFault.TIME_OUT, Duration.ZERO);
+    repairHeadPuts.run();
+    if (isDropSaved) {
+      repairCommits.run();
+    }
+    SimulatedReplica next = scenario.cluster.startReplica("a", "a");
+    scenario.waitUntil(() -> next.holdsKey(KEY));
+
+    assertThat(scenario.waitForResponse(write).getResponse().getVersion()).isEqualTo(3);
+    scenario.saveWrite(
+        next, scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    scenario.world.waitUntil(
+        () -> scenario.getHead().getSnapshot().getCompletedErasure().getVersion() == 4,
+        Duration.ofMinutes(2));
+    assertThat(successor.getLogId()).isEqualTo(logId);
+    // The round is listed again after its drop, and the answer to its next offer drops that entry.
+    scenario.waitUntil(() -> !scenario.audit.isListed(logId, KEY));
+    assertThat(offers)
+        .filteredOn(offer -> offer.getRound() == 2)
+        .last()
+        .matches(offer -> !offer.getPrecedesRelease());
   }
 
   @Test

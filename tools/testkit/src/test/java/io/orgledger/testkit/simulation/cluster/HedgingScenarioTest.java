@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,39 @@ class HedgingScenarioTest {
     scenario.waitUntil(() -> !commitNanos.isEmpty());
     scenario.saveWrites(holder, writeWaits ? 1 : 0);
     scenario.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(commitNanos)
+        .filteredOn(nanos -> nanos - commitNanos.get(0) < Duration.ofMillis(5).toNanos())
+        .hasSize(writeWaits ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hedgesReleaseOfUnsavedWriteAtOnceOnlyIfAnotherWriteWaits(boolean writeWaits) {
+    var detached = new Scenario(ClusterSettings.DEFAULT.withoutAttachments());
+    SimulatedReplica holder = detached.startReplica("a");
+    detached.startReplica("b");
+    detached.saveWrites(holder, 1);
+    detached.world.runFor(Duration.ofSeconds(1));
+    HeldRequest commit = detached.store.holdNext(Scenario.matchCommits(holder));
+    detached.submitWrite(holder);
+    detached.waitUntil(commit::isCaptured);
+    detached.submitWrite(holder);
+    holder.drain(Scenario.TIMEOUT);
+    detached.world.runFor(Duration.ofMillis(20));
+    List<Long> commitNanos = new ArrayList<>();
+    detached.store.setFaultSelector(
+        request -> {
+          if (Scenario.matchCommits(holder).test(request)) {
+            commitNanos.add(detached.world.getNanos());
+          }
+          return StoreFault.NONE;
+        });
+
+    commit.release();
+    detached.waitUntil(() -> !commitNanos.isEmpty());
+    detached.saveWrites(holder, writeWaits ? 1 : 0);
+    detached.world.runFor(Duration.ofSeconds(1));
 
     assertThat(commitNanos)
         .filteredOn(nanos -> nanos - commitNanos.get(0) < Duration.ofMillis(5).toNanos())

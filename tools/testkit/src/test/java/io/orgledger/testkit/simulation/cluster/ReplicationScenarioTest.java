@@ -58,10 +58,7 @@ class ReplicationScenarioTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private final Scenario scenario =
-      new Scenario(
-          ClusterSettings.DEFAULT
-              .withoutAttachments()
-              .withHistory(HistorySettings.DEFAULT.withRecordsInHeads()));
+      new Scenario(ClusterSettings.DEFAULT.withoutAttachments().withHistory(getHistorySettings()));
   private final SimulatedWorld world = scenario.world;
   private final SimulatedStore standby = world.createStore();
   private final ReplicationSettings settings;
@@ -88,6 +85,10 @@ class ReplicationScenarioTest {
     holder = scenario.startReplica("a");
     scenario.saveWrites(holder, 1);
     createStandby();
+  }
+
+  HistorySettings getHistorySettings() {
+    return HistorySettings.DEFAULT.withRecordsInHeads();
   }
 
   @Test
@@ -167,6 +168,7 @@ class ReplicationScenarioTest {
   /** Seals the log of {@code taker} before the registration, and lands its put after the copy. */
   private void checkPromotionAfterDelayedPut(
       SimulatedReplica taker, HeldRequest headPut, LogState custodianState) {
+    long expectedVersion = getHistorySettings().savesRecordsInHeads() ? 2 : 1;
     long custodianLogId = holder.getLogId();
     taker.getProcess().crash();
     // This replica seals and archives the logs, but cannot take the key.
@@ -176,14 +178,27 @@ class ReplicationScenarioTest {
     startReplicator();
     assertThat(readStandbyVersion()).isEqualTo(1);
     headPut.release();
-    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(2);
+    assertThat(scenario.readStoredVersion(KEY)).isEqualTo(expectedVersion);
     world.runFor(POLL_INTERVAL);
     assertThat(scenario.audit.getRoot(custodianLogId).getState()).isEqualTo(custodianState);
 
     Promotion.Report report = promoteStandby();
 
     assertThat(report.origin().getIsLossy()).isFalse();
-    assertThat(readStandbyVersion()).as("rule 53: the standby's version").isEqualTo(2);
+    assertThat(readStandbyVersion())
+        .as("rule 53: the standby's version")
+        .isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void copiesKeysOfStoppedFleet() {
+    world.runFor(POLL_INTERVAL.multipliedBy(2));
+    holder.drain(Duration.ofSeconds(5));
+    scenario.waitUntil(() -> !holder.getProcess().isAlive());
+
+    startReplicator();
+
+    assertThat(readStandbyVersion()).isEqualTo(1);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.orgledger.internal.routing.TimedWrite;
 import io.orgledger.internal.routing.WriteTimer;
 import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.stream.StreamSettings;
+import io.orgledger.testkit.simulation.HeldRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,28 @@ class StageTimingScenarioTest {
     boolean[] isReleasing = {false};
     scenario.runAtRequest(Scenario.matchCommits(fleet.holder()), 0, () -> isReleasing[0] = true);
     fleet.holder().drain(TIMEOUT);
+    scenario.waitUntil(() -> isReleasing[0]);
+
+    TimedWrite write = timeWrite(fleet);
+
+    assertThat(write.holder()).isEqualTo("b");
+    assertThat(write.timing().hasWaitedForKey()).isTrue();
+    assertThat(getMillis(write, WriteStage.KEY_WAIT)).isGreaterThan(20);
+    assertMillis(write, WriteStage.HEAD_PUT, 30);
+  }
+
+  @Test
+  void showsWaitForHandoffOfKeyWithUnsavedWrite() {
+    Fleet fleet = startFleet();
+    HeldRequest commit = scenario.store.holdNext(Scenario.matchCommits(fleet.holder()));
+    scenario.submitWrite(fleet.holder());
+    scenario.waitUntil(commit::isCaptured);
+    scenario.submitWrite(fleet.holder());
+    fleet.holder().drain(TIMEOUT);
+    scenario.world.runFor(Duration.ofMillis(20));
+    boolean[] isReleasing = {false};
+    scenario.runAtRequest(Scenario.matchCommits(fleet.holder()), 0, () -> isReleasing[0] = true);
+    commit.release();
     scenario.waitUntil(() -> isReleasing[0]);
 
     TimedWrite write = timeWrite(fleet);

@@ -799,6 +799,21 @@ class StreamScenarioTest {
     assertThat(listSlots()).doesNotContainAnyElementsOf(segments.keySet());
   }
 
+  @Test
+  @ExpectedFailure(message = "objects with erased content")
+  void rejectsDuplicatedSegmentAfterErasure() {
+    Group group = startAttachedGroup(RARE_ROOTS);
+    Map<String, Found> segments = saveAndCollectSegments(group);
+    long version = completeErasure(group);
+
+    // The puts have If-None-Match.
+    segments.forEach(store.getObjects()::putIfAbsent);
+
+    assertThat(cluster.getErasures().listObjectsWithContent(KEY, version))
+        .as("objects with erased content")
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void sweepsSegmentThatIsDuplicatedAfterErasure(boolean holderCrashes) {

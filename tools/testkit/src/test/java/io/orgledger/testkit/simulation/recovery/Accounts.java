@@ -81,6 +81,7 @@ final class Accounts {
     boolean isRestored;
     long expectedTotal;
     long setupVersion;
+    long latestRestoreVersion;
     long firstRunMillis;
   }
 
@@ -261,6 +262,7 @@ final class Accounts {
                   org,
                   PastPoint.ofVersion(targetVersion)));
       account.isRestored = true;
+      account.latestRestoreVersion = restoration.position().version();
       account.versionsByEventId.forEach(
           (id, eventVersion) -> {
             if (eventVersion > targetVersion) {
@@ -276,7 +278,7 @@ final class Accounts {
     } catch (RejectedException refusal) {
       check(
           (WALLETS.contains(org) && String.valueOf(refusal.getMessage()).contains("message"))
-              || (account.isRestored
+              || (targetVersion < account.latestRestoreVersion
                   && String.valueOf(refusal.getMessage()).contains("earlier restore has removed"))
               || (mayLackRecords && refusal.getCode().equals(ErrorCodes.HISTORY_UNAVAILABLE)),
           "restore: key=%s: %s",
