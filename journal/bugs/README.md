@@ -542,6 +542,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A backlog of id merges was reported as a memory leak](fixed/testing/merge-backlog-reported-as-leak.md)
 - [`simulate` turned off the logging of its JVM](fixed/testing/simulate-log-level.md)
 - [The simulator injected a partition after its faults had ended](fixed/testing/simulated-latency-is-a-partition.md)
+- [The audit of early ends failed a correct run](fixed/testing/early-end-audit-counts-batches.md)
+- [The documents contradicted each other](fixed/testing/documents-contradict-each-other.md)
 - [Checks that had been weakened](fixed/testing/weakened-checks.md)
 
 ## Fixed: time

@@ -1,15 +1,15 @@
 # Limits that have no fix
 
-Each open loss, wrong answer or leak is in this table. The other files of this directory concern availability. Most proofs give two executions in which the replicas have the same inputs, but must act differently.
+This table has the losses, wrong answers and leaks that no design can remove. The README's [known issues](../../../README.md#known-issues) have all open ones. Most proofs give two executions in which the replicas have the same inputs, but must act differently.
 
 | Limit | The replicas cannot tell apart | What is bounded or refused |
 | --- | --- | --- |
 | [Erased content returns](duplicated-upload-after-erasure.md) | A put with and without a copy in the network | It is deleted by 30 minutes after the completion |
-| [Jobs run in a jump of both clocks](brief-clock-jump-runs-jobs.md) | A jump and a correction, until the jump ends | One wrong clock runs no job early |
+| [Jobs run in a jump of both clocks](brief-clock-jump-runs-jobs.md) | A jump and a correction, until the jump ends | One wrong clock runs no job over 5 s early |
 | [An id applies again](id-applies-again-after-a-day.md) | A forgotten id and a new one | 24 hours. An id with its timestamp never applies twice |
 | [A deleted last segment](deleted-segment.md) | A deleted object and one that was never put | Each deletion before a stored batch is reported |
 | [A voided invoice is charged](void-of-unanswered-invoice.md) | A lost attempt and a delayed one | The `void` is refused without a confirmation |
-| [MinIO undoes a put](timed-out-put-rolls-back-minio.md), or a bucket is rolled back | An undone put and one that was never sent | Off loopback, that MinIO is refused. On loopback it is not, which is a choice |
+| [MinIO undoes a put](timed-out-put-rolls-back-minio.md), or a bucket is rolled back | An undone put and one that was never sent | That MinIO is refused without `--allow-direct-minio` |
 | A key whose head and creation marker are deleted looks new | That bucket and one in which the key never existed | The deletion of either one is reported from feature level 3 on |
 | A replaced primary that cannot reach its standby saves writes that are lost | A promoted standby and a failed one | It starts no collection, and exits once it reaches the standby |
 | At feature level 2, a first submission gets `duplicate` | Its own earlier attempt and another caller's, since an id record in the format of 0.2.0 has no tag | The write is applied once. It ends with level 3 |

@@ -15,7 +15,10 @@ public final class ErrorCodes {
    */
   public static final String OUTSIDE_WINDOW = "outside_window";
 
-  /** Rejected: one of the {@link Limits} was exceeded, or a counter would overflow. */
+  /**
+   * Rejected: one of the {@link Limits} was exceeded, or a counter would overflow. Unavailable, and
+   * so to be resent: the store has refused a commit of a similar size within the last minute.
+   */
   public static final String LIMIT_EXCEEDED = "limit_exceeded";
 
   /** Rejected: the command or query threw something other than a {@link RejectedException}. */
