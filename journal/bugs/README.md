@@ -239,6 +239,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A run that 0ae465f had refused got a later price](fixed/library/guard-counts-as-failed-run.md)
 - [An included command kept its changes after a rejection](fixed/library/included-command-partial-change.md)
 - [A joiner ran a command that was quarantined during its start](fixed/library/joiner-misses-quarantine-entry.md)
+- [After many failures, a quarantined command blocked a third holder](fixed/library/limited-polls-miss-quarantine-entry.md)
 - [The answer to a large outbox message was never saved](fixed/library/large-message-blocks-completion.md)
 - [A request that read over a fifth of the heap was told to retry](fixed/library/large-read-is-retried-forever.md)
 - [A replica that was cut off dropped a late payment](fixed/library/late-answer-dropped.md)

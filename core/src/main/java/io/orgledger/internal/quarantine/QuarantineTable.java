@@ -179,8 +179,11 @@ public final class QuarantineTable {
   private void pollObject() {
     long pollNumber = ++startedPollNumber;
     long nowNanos = scheduler.getNanos();
-    sustainedEndNanos =
-        nowNanos + Math.max(0, sustainedEndNanos - nowNanos) + SUSTAINED_POLL_INTERVAL_NANOS;
+    // The first poll after a failure can exceed the burst, and must not postpone the next one.
+    long backlogNanos =
+        Math.min(
+            sustainedEndNanos - nowNanos, MAX_POLL_BURST_COUNT * SUSTAINED_POLL_INTERVAL_NANOS);
+    sustainedEndNanos = nowNanos + Math.max(0, backlogNanos) + SUSTAINED_POLL_INTERVAL_NANOS;
     boolean isFast = fastPollEndNanos - nowNanos > FAST_POLL_INTERVAL_NANOS || loadCallback != null;
     if (!isFast) {
       fastPollEndNanos = nowNanos;
