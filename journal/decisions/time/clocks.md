@@ -71,6 +71,8 @@ The votes are the host, the store, the replica's own steady time, and the peers 
 **Wrong guess.** The first version still fired early in fleets of two and three. The replica that had jumped with the store reported a precise clock, so its correct peers gave it their keys, and left it without a vote against it.
 A clock is now precise only while it is steady.
 
+`ServerClock` also returned the host's own time for a slow response that did not contradict it. That made a host that was 8 s ahead steady, after which it outvoted the store. Such a response now gives no date.
+
 **Cost.** An ack has 7 to 9 more bytes. If most replicas are on one machine that is suspended, and whose clock is then not corrected, they outvote the store: jobs are late and stored times early by the suspension, where they stopped beyond 15 minutes.
 
 ### Keys move to precise clocks

@@ -52,8 +52,8 @@ public final class ServerClock {
 
   /**
    * Returns epoch milliseconds, or 0 if no recent response has had a new date. A slow response only
-   * bounds the time: the result is {@code wallMillis} if that is within the bounds, and otherwise
-   * the lower bound.
+   * bounds the time: the result is 0 if {@code wallMillis} is within the bounds, which does not
+   * confirm it, and otherwise the lower bound.
    */
   public long getMillis(long nowNanos, long wallMillis) {
     Sample sample = latest;
@@ -64,6 +64,6 @@ public final class ServerClock {
     long maxMillis = minMillis + NANOSECONDS.toMillis(sample.roundTripNanos());
     boolean contradictsWallClock =
         wallMillis < minMillis - TOLERANCE_MILLIS || wallMillis > maxMillis + TOLERANCE_MILLIS;
-    return sample.isPrecise() || contradictsWallClock ? minMillis : wallMillis;
+    return sample.isPrecise() || contradictsWallClock ? minMillis : 0;
   }
 }

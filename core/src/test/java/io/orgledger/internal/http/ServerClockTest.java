@@ -20,15 +20,15 @@ class ServerClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 30", "10, 10", "600, 0", "-7200, 0"})
+  @CsvSource({"30, false", "10, false", "600, true", "-7200, true"})
   void usesDateOfDelayedResponseOnlyIfItContradictsWallClock(
-      long wallOffsetSeconds, long expectedOffsetSeconds) {
+      long wallOffsetSeconds, boolean usesDate) {
     var clock = new ServerClock();
     long receivedNanos = Duration.ofSeconds(30).toNanos();
     clock.recordDate("Thu, 07 Jan 2027 10:00:00 GMT", 0, receivedNanos);
     long dateMillis = Instant.parse("2027-01-07T10:00:00Z").toEpochMilli();
 
     assertThat(clock.getMillis(receivedNanos, dateMillis + 1000 * wallOffsetSeconds))
-        .isEqualTo(dateMillis + 1000 * expectedOffsetSeconds);
+        .isEqualTo(usesDate ? dateMillis : 0);
   }
 }

@@ -1,10 +1,14 @@
 package io.orgledger.internal.time;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.http.ServerClock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +110,24 @@ class TimeSourceTest implements Scheduler {
     assertThat(source.findTimeBeforeJump()).hasValue(getTrueMillis());
     elapsedMillis += 60_000;
     assertThat(source.findTimeBeforeJump()).isEmpty();
+  }
+
+  @Test
+  void letsNoSlowResponseConfirmHostClock() {
+    wallOffsetMillis = 8_000;
+    var serverClock = new ServerClock();
+    var slowSource = new TimeSource(this, () -> serverClock.getMillis(getNanos(), getWallMillis()));
+
+    for (int roundTripMillis : new int[] {4_000, 0}) {
+      elapsedMillis += 4_000;
+      serverClock.recordDate(
+          RFC_1123_DATE_TIME.format(Instant.ofEpochMilli(getTrueMillis()).atOffset(ZoneOffset.UTC)),
+          getNanos() - MILLISECONDS.toNanos(roundTripMillis),
+          getNanos());
+      slowSource.readTime();
+    }
+
+    assertThat(slowSource.readTime().earliestMillis()).isEqualTo(getTrueMillis());
   }
 
   @Test
