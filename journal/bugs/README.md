@@ -4,6 +4,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
+- [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
+- [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
@@ -492,7 +494,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A large restore reported success and restored nothing](fixed/state/large-restore-changes-nothing.md)
 - [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)
 - [One timeout ended a read without takeover](fixed/state/one-timeout-ends-scan-read.md)
-- [A request's own pages get its write refused (open)](fixed/state/own-pages-refuse-write.md)
 - [A past read ended early after a takeover had given records later times](fixed/state/past-read-ends-at-retimed-record.md)
 - [A transaction within all limits got a saved `limit_exceeded`](fixed/state/point-reads-pin-leaves.md)
 - [A promotion lacked a write that a delayed head put had saved](fixed/state/promotion-lacks-delayed-head-write.md)

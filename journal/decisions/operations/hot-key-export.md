@@ -38,3 +38,5 @@ In the simulator, with a visitor that takes 2 s for each batch, the order alone 
   has lost many pages could have used up its passes and stopped the export. A load now reports the failure with the lowest name.
 - A key whose checkpoints rewrite more leaves than can be loaded in one checkpoint interval, or leaves beyond the preload limit,
   still restarts, and fails after 20 passes. The benchmark's hot key rewrites few leaves; that case was not measured.
+  Since [the spool](../../bugs/fixed/operations/large-busy-key-export.md), a key of 60 MB whose scattered overwrites saturated its checkpoints exported in 6 to 9 s, in three of three runs
+  with `s3-standard` latencies. Each run met at most one checkpoint, so the failure was not reproduced.
