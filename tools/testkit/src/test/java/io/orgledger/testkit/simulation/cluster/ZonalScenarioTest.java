@@ -343,12 +343,14 @@ class ZonalScenarioTest {
   void reportsNoCorruptionWhileTakeoverCannotReadBuckets() {
     startAttachedGroup();
     scenario.saveWrites(holder, 1);
+    cluster.getLiveReplicas().forEach(replica -> replica.getProcess().crash());
     disconnectBucket(first);
     disconnectBucket(second);
-    holder.getProcess().crash();
-    writer.getProcess().crash();
+    // A replica that has seen the holder alive would wait for the seal, and read nothing.
+    SimulatedReplica joiner = cluster.startReplica("d", "d");
+    world.runFor(Duration.ofSeconds(5));
 
-    Call write = cluster.submitWrite(successor, scenario.createWrite(KEY), Duration.ofSeconds(90));
+    Call write = cluster.submitWrite(joiner, scenario.createWrite(KEY), Duration.ofSeconds(90));
     world.runFor(Duration.ofSeconds(60));
     assertThat(write.isDone()).as("the write has a response").isFalse();
     buckets.forEach(SimulatedStore::heal);
