@@ -42,3 +42,5 @@ On real processes, two replicas of 0.3.0 took 5,200 transfers of four pairs, eac
 - Many senders on one replica have 128 attempts to one receiver in flight, where they had 256, and a burst needs three round trips to get there.
 - After a stall, a receiver's backlog resumes within the length of that stall, or 35 s.
 - With N failing messages in a pair, each attempt reads N ids, and each receipt rewrites N sequences.
+- `benchmarks/transfers.py URL 2 64 10` gave 655 to 797 transfers a second (median 722), against 735 to 918 (805) at 39132580, in seven alternating runs on four busy cores. The newer build also had other changes.
+  In three runs of the newer build and one of the older, the credits ended 10 to 14 s after the load. The one such run that recorded its holders had both organizations on one replica; the cause was not traced.
