@@ -54,7 +54,7 @@ public final class StandbyImportWait {
     while (!pendingNames.isEmpty()) {
       if (System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
         reporter.accept(
-            ("warning: the standby %s has copied nothing for %d s, so 'promote --primary-lost' would lose %d organizations: check 'orgledger replicate', and repeat the import to wait again")
+            "warning: the standby %s has copied nothing for %d s, so 'promote --primary-lost' would lose %d organizations: check 'orgledger replicate', and repeat the import to wait again"
                 .formatted(
                     Standbys.describeLink(standby),
                     STALL_TIMEOUT.toSeconds(),
