@@ -100,6 +100,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [An answer had later content than its version](fixed/http/answer-newer-than-version.md)
 - [Admitted writes of a burst of new keys timed out](fixed/http/burst-of-new-keys-times-out.md)
 - [An overloaded fleet stayed overloaded](fixed/http/overload-outlasts-its-cause.md)
+- [A flood of batches with several organizations delayed all other requests](fixed/http/flood-of-mixed-batches.md)
 - [A flood of one organization's reads delayed all others](fixed/http/flood-of-reads.md)
 - [A saturated replica starved its own history, and refused writes](fixed/http/saturation-starves-interval-objects.md)
 - [A short overload caused refusals for half a minute](fixed/http/short-overload-refuses-attempts.md)

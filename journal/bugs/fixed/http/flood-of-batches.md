@@ -19,7 +19,7 @@ These are another organization's writes on a one-core replica with 512 MB, from 
 **Cost.** Those floods save about 12% fewer events. With 16 connections and 1,000 events, 6 s saved 200,000 and 192,000 before, and 194,000 and 178,000 after.
 
 **Not covered.** The slowest write in the second flood did not improve. Probably memory contention suspends the pacing; that was not traced.
-Batches of several organizations are not paced. The other routes [were paced later](flood-of-reads.md).
+[Batches of several organizations](flood-of-mixed-batches.md) and [the other routes](flood-of-reads.md) were paced later.
 
 **Tests.** `EventFloodTest.answersOtherOrganizationBeforeBacklogOfBatches` and `AnswerPacerTest.countsAnswersByWeight`.
 

@@ -15,6 +15,4 @@ A one-core replica with 512 MB got reads of one organization on 12,000 connectio
 | Its slowest write, ms | 1,594, 1,658, 1,357 | 160, 174, 178 |
 | Thousand answered reads in 9 s | 150, 132, 137 | 144, 132, 162 |
 
-**Not covered.** Batches of several organizations are not paced.
-
 **Test.** `EventFloodTest.answersOtherOrganizationBeforeBacklogOfReads`, which was an expected failure.

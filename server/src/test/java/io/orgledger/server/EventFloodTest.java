@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,15 @@ class EventFloodTest {
   @Test
   void answersOtherOrganizationBeforeBacklogOfBatches() throws Exception {
     checkAnswerOrder(formatBatchRequest("hot", 2), Duration.ZERO);
+  }
+
+  @Test
+  void answersOtherOrganizationBeforeBacklogOfMixedBatches() throws Exception {
+    String events =
+        Stream.of("hot-a", "hot-b")
+            .map(org -> formatEvent("e", org, "m", 1, Instant.now()))
+            .collect(joining(",", "{'events':[", "]}"));
+    checkAnswerOrder(formatRequest("POST", "/v1/events", events), Duration.ZERO);
   }
 
   @Test

@@ -44,6 +44,12 @@ final class EventBatch implements WriteListener<Empty> {
   /** About this many events take as long to read as one request. */
   private static final int EVENTS_PER_ANSWER_WEIGHT = 8;
 
+  /**
+   * The pacing key of all batches of several organizations, which the backlog of one must not
+   * delay. Each has the weight 1, so a few connections with large batches never wait.
+   */
+  private static final String MIXED_BATCH_KEY = "";
+
   private static final int TYPICAL_IDENTITY_BYTES = 72;
   private static final int TYPICAL_RESULT_BYTES = 128;
 
@@ -62,7 +68,7 @@ final class EventBatch implements WriteListener<Empty> {
   private final boolean streaming;
   private final int[] unsentIndexes;
 
-  /** Null for a batch of several organizations, which the backlog of one must not delay. */
+  /** Null for a batch of several organizations. */
   private final @Nullable String pacedOrg;
 
   private int unsentCount;
@@ -203,8 +209,10 @@ final class EventBatch implements WriteListener<Empty> {
     pendingCount--;
     metrics.recordResult(result.status());
     results[index] = result;
-    if (pacedOrg == null || pendingCount > 0) {
+    if (pendingCount > 0) {
       sendResult(index);
+    } else if (pacedOrg == null) {
+      exchange.paceAnswer(MIXED_BATCH_KEY, /* weight= */ 1, () -> sendResult(index));
     } else {
       exchange.paceAnswer(
           pacedOrg, 1 + results.length / EVENTS_PER_ANSWER_WEIGHT, () -> sendResult(index));
