@@ -11,11 +11,14 @@ If that gets 413, the write is rejected and its id stays unused. Uploading the r
 
 **Failed attempt.** Probing by the size of the input missed timers, small inputs that write much, and the names of deleted entries.
 
-**Still open.** Concurrent writes share a run, and those of one key share a record, which cannot be split since the states between them no longer exist. A limit that is
-lowered after a probe also ends one log. Not built: probing by the sum of all unspilled writes, and delaying a write while that sum exceeds the limit. On a store without
-a limit, every new peak of that sum would then stall all writes, small ones too, for an upload of its size. Merges of runs would still be refused.
+**Concurrent writes of several keys** shared one spill, whose refusal ended the log. A refused spill is now split by key, as a merge is, and only the refusal of one key's record ends the log.
+Its parts are stored one at a time, so its writes wait for an upload of each. A spill does not remember a refused size, since one wrong 413 would then slow all later commits.
+
+**Still open.** The concurrent writes of one key share a record, which cannot be split since the states between them no longer exist. A limit that is
+lowered after a probe also ends one log. Not built: probing by the sum of a key's unspilled writes, and delaying a write while that sum exceeds the limit. On a store without
+a limit, every new peak of that sum would then stall the key's writes for an upload of its size.
 
 **Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](../fixed/store/size-probe-rejects-fitting-write.md)
 follows a refusal. On a very slow store, the probe adds to [the round trips of the placeholder](../../decisions/commit/late-put-after-erasure.md#cost), and that first write can time out.
 
-**Test.** `SizeLimitTest`.
+**Tests.** `SizeLimitTest` and `RefusedSpillScenarioTest`, whose `savesConcurrentWritesOfOneKeyThatTogetherExceedTheLimit` is an expected failure.

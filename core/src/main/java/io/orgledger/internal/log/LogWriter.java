@@ -74,7 +74,7 @@ public final class LogWriter {
     /** The root was deleted, damaged or written by something other than the protocol. */
     void onRootCorrupt(String reason);
 
-    /** The store has refused the size of a root or a spill, without which the log cannot go on. */
+    /** The store has refused the size of a root or of one key's spill, which the log needs. */
     void onObjectTooLarge(int sizeBytes);
   }
 

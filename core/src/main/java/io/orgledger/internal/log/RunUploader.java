@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Encodes and stores the runs of one log, and assigns their ids. A merge that the store refuses as
+ * Encodes and stores the runs of one log, and assigns their ids. A run that the store refuses as
  * too large is split by key into several objects.
  */
 final class RunUploader {
@@ -83,31 +83,65 @@ final class RunUploader {
       List<Segment> sources,
       boolean isOldest,
       BiConsumer<StoredRun, List<DeferredWrites>> onStored) {
-    long runId = allocateRunId();
-    // Commits depend on a spill, so it never waits. The limit of the log bounds its size.
-    MemoryBudget.Reservation reservation = account.createReservation();
-    encodeRun(
-        batches,
-        sources,
-        isOldest,
-        reservation,
-        encodingNanos -> {},
-        output ->
-            spillUploader.uploadObject(
-                ObjectNames.getRunName(logId, runId),
-                output.body(),
-                // The end of the log cancels the upload without a callback.
-                () -> false,
-                isStored -> {
-                  reservation.release();
-                  uploadingRunIds.remove(runId);
-                  onStored.accept(
-                      new StoredRun(
-                          List.of(createReference(runId, output)),
-                          output.segment(),
-                          output.body().size()),
-                      output.deferredWrites());
-                }));
+    new Spill(isOldest, onStored).writePart(batches, sources);
+  }
+
+  /** Stores the parts of one spill in the order of their keys, one at a time. */
+  private final class Spill {
+    private final boolean isOldest;
+    private final BiConsumer<StoredRun, List<DeferredWrites>> onStored;
+    private final RunParts parts = new RunParts();
+    private final List<DeferredWrites> deferredWrites = new ArrayList<>();
+
+    Spill(boolean isOldest, BiConsumer<StoredRun, List<DeferredWrites>> onStored) {
+      this.isOldest = isOldest;
+      this.onStored = onStored;
+    }
+
+    void writePart(List<Batch> batches, List<Segment> sources) {
+      long runId = allocateRunId();
+      // Commits depend on a spill, so it never waits. The limit of the log bounds its size.
+      MemoryBudget.Reservation reservation = account.createReservation();
+      encodeRun(
+          batches,
+          sources,
+          isOldest,
+          reservation,
+          encodingNanos -> {},
+          output -> uploadPart(runId, output, reservation));
+    }
+
+    private void uploadPart(
+        long runId, RunBuilder.Output output, MemoryBudget.Reservation reservation) {
+      String name = ObjectNames.getRunName(logId, runId);
+      Runnable onPartStored =
+          () -> {
+            reservation.release();
+            deferredWrites.addAll(output.deferredWrites());
+            parts.addStoredPart(
+                runId,
+                output,
+                keys -> writePart(List.of(), List.of(keys)),
+                stored -> onStored.accept(stored, deferredWrites));
+          };
+      if (output.segment().getKeyCount() <= 1) {
+        // A refusal of this size ends the log, which cancels the upload without a callback.
+        spillUploader.uploadObject(
+            name, output.body(), () -> false, isStored -> onPartStored.run());
+        return;
+      }
+      spillUploader.uploadSplittableObject(
+          name,
+          output.body(),
+          onPartStored,
+          () -> {
+            // The upload has left its placeholder.
+            backgroundStore.deleteGarbage(List.of(name));
+            reservation.release();
+            uploadingRunIds.remove(runId);
+            writePart(List.of(), List.of(parts.splitKeys(output.segment())));
+          });
+    }
   }
 
   /**
@@ -128,10 +162,7 @@ final class RunUploader {
     private final boolean isOldest;
     private final LongConsumer onSliceEncoded;
     private final Consumer<StoredRun> onStored;
-    private final Deque<Segment> remainingParts = new ArrayDeque<>();
-    private final List<RunReference> references = new ArrayList<>();
-    private final List<Segment> storedParts = new ArrayList<>();
-    private long sizeBytes;
+    private final RunParts parts = new RunParts();
 
     Merge(boolean isOldest, LongConsumer onSliceEncoded, Consumer<StoredRun> onStored) {
       this.isOldest = isOldest;
@@ -169,7 +200,7 @@ final class RunUploader {
           output.body(),
           () -> {
             reservation.release();
-            addStoredPart(runId, output);
+            parts.addStoredPart(runId, output, keys -> writePart(List.of(keys)), onStored);
           },
           () -> {
             minRefusedBytes = Math.min(minRefusedBytes, output.body().size());
@@ -180,21 +211,39 @@ final class RunUploader {
     }
 
     private void splitPart(Segment keys) {
-      int keyCount = keys.getKeyCount();
-      if (keyCount > 1) {
-        remainingParts.addFirst(keys.copyRange(keyCount / 2, keyCount));
-        writePart(List.of(keys.copyRange(0, keyCount / 2)));
+      if (keys.getKeyCount() > 1) {
+        writePart(List.of(parts.splitKeys(keys)));
       } else {
         scheduler.schedule(OVERSIZED_RECORD_RETRY_NANOS, () -> writePart(List.of(keys)));
       }
     }
+  }
 
-    private void addStoredPart(long runId, RunBuilder.Output output) {
+  /** The stored objects of one run, and the keys that they still lack. */
+  private final class RunParts {
+    private final Deque<Segment> remainingParts = new ArrayDeque<>();
+    private final List<RunReference> references = new ArrayList<>();
+    private final List<Segment> storedParts = new ArrayList<>();
+    private long sizeBytes;
+
+    /** Returns the first half of {@code keys}, and queues the second as the next part. */
+    Segment splitKeys(Segment keys) {
+      int keyCount = keys.getKeyCount();
+      remainingParts.addFirst(keys.copyRange(keyCount / 2, keyCount));
+      return keys.copyRange(0, keyCount / 2);
+    }
+
+    /** Passes the next part's keys to {@code partWriter}, or the whole run to {@code onStored}. */
+    void addStoredPart(
+        long runId,
+        RunBuilder.Output output,
+        Consumer<Segment> partWriter,
+        Consumer<StoredRun> onStored) {
       references.add(createReference(runId, output));
       storedParts.add(output.segment());
       sizeBytes += output.body().size();
       if (!remainingParts.isEmpty()) {
-        writePart(List.of(remainingParts.removeFirst()));
+        partWriter.accept(remainingParts.removeFirst());
         return;
       }
       Segment segment = storedParts.get(0);

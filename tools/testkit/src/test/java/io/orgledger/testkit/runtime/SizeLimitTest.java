@@ -12,7 +12,6 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.emulator.Emulator;
 import io.orgledger.emulator.EmulatorOptions;
-import io.orgledger.harness.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +114,6 @@ class SizeLimitTest {
   }
 
   @Test
-  @ExpectedFailure(message = "seals after concurrent writes")
   void savesConcurrentWritesThatOnlyTogetherExceedTheLimit() throws Exception {
     try (var emulator = Emulator.start(new EmulatorOptions(directory, "ledger").setThreadCount(1));
         var proxy = new StoreProxy(emulator.getEndpoint(), Long.MAX_VALUE, etag -> etag);
