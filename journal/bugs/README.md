@@ -18,6 +18,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Key moves on saturated cores delay writes by over 10 s (open)](open/key-moves-saturate-cores.md)
 - [Two kills quarantined a correct operation for good](open/kills-quarantine-correct-operation.md)
 - [Each retry of a write that a proxy refused sealed a replica](open/late-413-seals-replicas.md)
+- [One batch of too many new keys is refused only at its timeout (open)](open/one-batch-of-new-keys-times-out.md)
 - [Seeds that have failed](open/seeds-that-fail.md)
 - [Latency at 400 replicas with HTTP and Zipf keys](open/latency-at-400-replicas.md)
 - [Leads that led to no change](open/leads-without-a-fix.md)

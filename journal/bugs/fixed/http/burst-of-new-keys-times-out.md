@@ -16,7 +16,7 @@ The rate counts only after a window of 250 ms in which 256 requests waited throu
 **A second symptom.** `BusyMachineScenarioTest.drainsMoreKeysThanSuccessorQueues` waits for each batch of 5,000 new keys before it sends the next. The delay of one batch made the queue congested for the next,
 and with markers its capacity no longer covered a batch. The queue of cold keys now forgets its delays when it is empty.
 
-**Remaining limit.** Requests that arrive before the first such window has ended, 0.25 to 0.5 s, are all admitted. One batch of more new keys than the replica creates within the timeout still times out in part.
+**Remaining limit.** Requests that arrive before the first such window has ended, 0.25 to 0.5 s, are all admitted. One batch of more new keys than the replica creates within the timeout still [times out in part](../../open/one-batch-of-new-keys-times-out.md).
 The holder ends such a forward after nine tenths of its timeout, so the caller gets `unavailable` and not `unknown` (`leavesNoOutcomeUnknownInOneBatchOfTooManyNewKeys`).
 
 **Tests.** `AdmissionScenarioTest.answersEveryAdmittedWriteOfABurstOfNewKeys`, with unchanged limits, and `QueueLimitTest`.

@@ -13,6 +13,7 @@ import io.orgledger.api.Transaction;
 import io.orgledger.api.Write;
 import io.orgledger.emulator.admin.LatencyModel;
 import io.orgledger.emulator.admin.LatencyModel.Lognormal;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.peer.WeightSettings;
 import io.orgledger.internal.proto.ForwardResponse;
@@ -111,6 +112,33 @@ class AdmissionScenarioTest {
 
     assertThat(cold.saved()).hasSizeGreaterThan(1500);
     assertThat(cold.failed()).extracting(Response::getErrorCode).containsOnly(ErrorCodes.TIMEOUT);
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes that timed out")
+  void refusesExcessOfOneBatchOfNewKeysBeforeTimeout() {
+    Results cold = submitBatchOfNewKeys();
+    finishLoad();
+
+    assertThat(cold.saved()).hasSizeGreaterThan(1500);
+    assertThat(cold.failed().size()).as("writes that timed out").isZero();
+  }
+
+  @Test
+  void savesBatchOfNewKeysIfHolderAcceleratesBeforeTimeout() {
+    Results cold = submitBatchOfNewKeys();
+    world.runFor(Duration.ofSeconds(3));
+    b.getProcess().setContention(0.2);
+    finishLoad();
+
+    assertThat(cold.saved().size()).isEqualTo(5000 - LOADED_KEY_COUNT);
+  }
+
+  private Results submitBatchOfNewKeys() {
+    var cold = new Results(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    a.getProcess()
+        .execute(() -> KEYS.subList(LOADED_KEY_COUNT, 5000).forEach(key -> submitWrite(key, cold)));
+    return cold;
   }
 
   @Test
