@@ -1,6 +1,6 @@
 # A quick deploy of four replicas at the next scale's density failed writes
 
-One run on 32 cores, with change history. It has no test, since it depends on the speed of a cold JVM.
+One run on 32 cores, with change history. Its figures depend on the speed of a cold JVM. The expected failure `SaturatedFleetTest.savesWritesInTimeWhileRestartsOverlap` has the same overlap of four replicas' drains, with fewer keys and without a day's ids.
 
 ```sh
 orgledger bench --replicas 4 --replica-heap 1g --shards 3 --keys 50000 --key-size-scale 0.001 --request-ids 17280 \
@@ -38,3 +38,6 @@ The rest of a full heap is garbage. Loading and narrowing filters was 37% of all
 The optimizing compiler had 45% of the CPU samples, and a new replica also forwarded or refused thousands of retries a second. It therefore took over about 100 keys a second, of more than 3,000, and its takeover queue reached 16 s. The next drain began before that queue was empty.
 
 A deploy that waits for each join avoids this. A fix needs cheaper takeovers in a cold JVM, or a replica that refuses retries for its backlog before it decodes them.
+
+**Delaying a drain while takeovers are queued** was rejected on paper. [The yield rule](../../decisions/ownership/yielding.md) can refuse a voluntary move, but a drain follows SIGTERM, and the median one already took its whole timeout.
+A later start would turn its handoffs into a failover onto the same queues. The case was not repeated with [send windows](../../decisions/http/send-windows.md), which keep retries at their senders.

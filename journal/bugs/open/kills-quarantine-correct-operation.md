@@ -23,7 +23,9 @@ those holders again after each passed trial, five times in two years. The entry 
 
 **Open.** A kill during a trial looks like a failed trial, so the affected input then waits 20 minutes. During a run that allocates much, a kill and an exit at a full heap
 leave the same bucket. Any rule that reruns an input within a fixed time of each such kill therefore reruns a heap-filling one without bound. A kill between two runs could be told apart only
-by a put before each run of the trial, which was not built.
+by a put before each run of the trial, which was not built. The present provisional entry cannot serve as that put: it starts only once a run has allocated much, and the run does not wait for it,
+so a run that fills the heap first would look like a kill, and be tried again every 30 s. The put must be a prerequisite of each command, query, timer and completion of the trial, and a second put must clear it.
+That adds two store round trips to those runs, and the kills that showed this bug were timed to the run, so they would still count. `orgledger quarantine release` ends the wait.
 
 **Failed attempt.** A confirmed entry expired after 30 s, then 20 minutes, then 12 hours. That was reverted, since a tester of the fix, a model, showed
 that it removed the bound on lost holders:
@@ -34,5 +36,5 @@ that it removed the bound on lost holders:
 Heap occupancy is no evidence: a full
 page cache has the same, and a run that really fills the heap leaves no time for a second put.
 
-**Test.** `QuarantineTest.correctCommandRunsAgainAfterTwoKills` and `exitDuringTrialQuarantinesForLongerWithoutAnotherPut`, `passedTrialLengthensTheNextQuarantine`,
+**Test.** `QuarantineTest.correctCommandRunsWithinAMinuteOfAThirdKill` is an expected failure. The fix has `correctCommandRunsAgainAfterTwoKills` and `exitDuringTrialQuarantinesForLongerWithoutAnotherPut`, `passedTrialLengthensTheNextQuarantine`,
 `exitsWithOneInputQuarantineOnlyThatInputUntilAnExitWithAnother` and `survivingRunKeepsTheItemOfAnotherInput`.

@@ -16,4 +16,7 @@ before it answers. That adds a store round trip to every write, changes safety r
 any earlier release. The same object, put by a holder that still runs, would need no such read, but does not cover the failed
 machine. Neither was built.
 
+**A stream's tombstones are no such object.** They stop the segments of an attached log, but its holder then commits roots as without a stream, and answers after those puts alone.
+So the run above remains. Forbidding that fallback until a root has recorded the detachment would not help either, since the delayed put can be that root.
+
 **Test.** `HealthTest.servesKeysOfRootThatNobodyCanPut`, an expected failure

@@ -13,5 +13,8 @@ cases. `EngineFaultTest.staysReadyThroughStoreOutageWithTwoFailedMachines` is th
 An attempt made a replica without the store unready once half of its peers are silent, not only most. In the simulator, that fixed the first run
 and failed the second. It was discarded, since a store outage could then leave no replica ready.
 
+**Moving single keys whose requests fail here and succeed at a peer** was rejected on paper. The peer would need a placement exception for each such key that every replica learns, or it would hand the key back. That is placement by shard again.
+The group that is cut off reaches no peer that succeeds. [The yield rule](../../decisions/ownership/yielding.md) blocks neither case, since a replica whose requests fail seals without asking it.
+
 **Test.** `HealthTest.servesEveryKeyWhenEachReplicaLosesAnotherShard` and
 `EngineFaultTest.isNotReadyWhileCutOffTogetherWithMostPeers`, expected failures

@@ -69,5 +69,5 @@ At 9b0a0890, with change history, on four cores of a busy machine, one run each:
 
 ## Open
 
-- A flood through the Java client has no window. Beyond its holder's capacity every write timed out in the simulator, and two more replicas became saturated.
+- In a flood through the Java client beyond its holder's capacity, every write timed out in the simulator, and two more replicas became saturated. The client has since got [a window for each replica](../http/send-windows.md), but none for a key.
 - Three one-core replicas with a peak of about 60,000 writes/s in batches had a goodput of 35,000 to 60,000 at 400,000 offered, and refusals with a p99 of 95 to 176 ms. Admission for all keys is unchanged.
