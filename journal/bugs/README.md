@@ -48,6 +48,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After an accepted zonal loss, a complete erasure stayed in the feed and the standby](fixed/commit/accepted-loss-drops-erasure-record.md)
 - [A wrong endpoint, or a new set, replaced what the zonal record knew](fixed/commit/zonal-record-is-overwritten.md)
 - [A zonal bucket that returned with old data kept erased content](fixed/commit/restored-zonal-bucket-keeps-erased-content.md)
+- [A feed consumer lacked the changes before a dropped erasure](fixed/commit/feed-omits-changes-after-lost-erasure.md)
 - [The feed returned erased content](fixed/commit/feed-returns-erased-content.md)
 - [A standby kept writes that an accepted zonal loss had dropped](fixed/commit/standby-copies-dropped-writes.md)
 - [After an accepted zonal loss, a lossless promotion lost later writes](fixed/commit/accepted-loss-repeats-archived-versions.md)

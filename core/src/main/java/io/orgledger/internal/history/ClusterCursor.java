@@ -48,7 +48,7 @@ public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
     return FeatureLevelStore.getLevel(cluster).isAtLeast(FeatureLevel.LEVEL_4)
             || streamLossyOrigins(cluster).findAny().isPresent()
         ? addClusterId(position.encode(), formatId(getHistoryId(cluster)))
-        : position.encode();
+        : new FeedCursor(position.firstPartition(), position.positions()).encode();
   }
 
   /** Returns the cursor {@code text}, which names {@code clusterId} unless it has named another. */
@@ -94,6 +94,13 @@ public record ClusterCursor(OptionalLong clusterId, FeedCursor position) {
       return ("the cursor is of cluster %s, whose history cluster %s does not continue: read the"
               + " feed again without a cursor")
           .formatted(formatId(issuerId), formatId(cluster.getClusterId()));
+    }
+    // The records that such an erasure has hidden are before the cut, so no rewind returns them.
+    if (position.erasureTime() > cutTime) {
+      return ("the cursor is of cluster %s, and depends on an erasure that a promotion may have"
+              + " dropped: delete your copy of the changes after %s, read the feed again without a"
+              + " cursor, and skip the versions that you have")
+          .formatted(formatId(issuerId), StoredChange.toInstant(cutTime));
     }
     return position.getLatestTime() <= cutTime
         ? null

@@ -8,9 +8,18 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 
-/** A position in each of some consecutive partitions, from {@code firstPartition} on. */
-public record FeedCursor(int firstPartition, List<PartitionCursor> positions) {
+/**
+ * A position in each of some consecutive partitions, from {@code firstPartition} on.
+ *
+ * @param erasureTime the time of the latest erasure for which the reader may lack earlier records,
+ *     or 0. It can be later than all positions
+ */
+public record FeedCursor(int firstPartition, List<PartitionCursor> positions, long erasureTime) {
   private static final int FORMAT = 1;
+
+  public FeedCursor(int firstPartition, List<PartitionCursor> positions) {
+    this(firstPartition, positions, /* erasureTime= */ 0);
+  }
 
   /** Returns the start of the part with {@code index}, counted from 0, of {@code count} parts. */
   public static FeedCursor ofOldest(int index, int count) {
@@ -43,7 +52,8 @@ public record FeedCursor(int firstPartition, List<PartitionCursor> positions) {
                             Math.min(position.windowEndTime(), time),
                             position.positionKeyHash(),
                             position.positionTime()))
-            .toList());
+            .toList(),
+        erasureTime);
   }
 
   /** Returns URL-safe text. Times are differences, so a cursor at one time has 60 characters. */
@@ -60,6 +70,9 @@ public record FeedCursor(int firstPartition, List<PartitionCursor> positions) {
         output.writeVarint(position.positionKeyHash());
         output.writeVarint(position.positionTime());
       }
+    }
+    if (erasureTime != 0) {
+      output.writeVarint(erasureTime);
     }
     return Base64.getUrlEncoder()
         .withoutPadding()
@@ -87,8 +100,9 @@ public record FeedCursor(int firstPartition, List<PartitionCursor> positions) {
                 ? new PartitionCursor(time, endTime, input.readUInt64(), input.readUInt64())
                 : PartitionCursor.afterTime(time));
       }
-      if (isValid && input.isAtEnd()) {
-        return new FeedCursor(firstPartition, decoded);
+      long decodedErasureTime = input.isAtEnd() ? 0 : input.readUInt64();
+      if (isValid && decodedErasureTime >= 0 && input.isAtEnd()) {
+        return new FeedCursor(firstPartition, decoded, decodedErasureTime);
       }
     } catch (IOException | IllegalArgumentException e) {
       throw new IllegalArgumentException(message, e);

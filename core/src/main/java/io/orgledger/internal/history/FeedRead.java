@@ -109,6 +109,7 @@ public final class FeedRead {
 
     private long remainingBytes = limits.maxBytes;
     private long heapBytes;
+    private long erasureTime = start.erasureTime();
 
     Attempt(
         ArchiveTask task,
@@ -168,7 +169,11 @@ public final class FeedRead {
                 subtask.finish();
                 onRead.accept(result);
               })
-          .start(maxCount, erasureTimesByKey);
+          .start(maxCount, erasureTimesByKey, this::addErasureTime);
+    }
+
+    private void addErasureTime(long time) {
+      erasureTime = Math.max(erasureTime, time);
     }
 
     private void finishPage() {
@@ -178,7 +183,11 @@ public final class FeedRead {
           resolved -> {
             onPageGrown.accept(
                 heapBytes + records.stream().mapToLong(ChangeRecord::getReferencedLength).sum());
-            var cursor = new FeedCursor(start.firstPartition(), positions);
+            // The reader deletes its copy of the records before each erasure that it gets.
+            resolved.stream()
+                .filter(ChangeRecord::getCleared)
+                .forEach(erasure -> addErasureTime(erasure.getTime()));
+            var cursor = new FeedCursor(start.firstPartition(), positions, erasureTime);
             // The receiver reserves a large page before another read gets this one's memory.
             onPage.accept(new Page(resolved, cursor, !openIndexes.isEmpty()));
             task.finish();

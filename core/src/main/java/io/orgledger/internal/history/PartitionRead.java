@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One attempt to read a page of a partition. A page lies in a window of time, which is one run or
@@ -27,6 +28,7 @@ final class PartitionRead {
   private final Consumer<ArchiveResult> callback;
   private int remainingCount;
   private Map<String, Long> markedTimesByKey = Map.of();
+  private LongConsumer onOmitted = erasureTime -> {};
 
   PartitionRead(
       ArchiveTask task,
@@ -47,14 +49,18 @@ final class PartitionRead {
   }
 
   void start() {
-    start(Integer.MAX_VALUE, Map.of());
+    start(Integer.MAX_VALUE, Map.of(), erasureTime -> {});
   }
 
   /**
    * Ends the page after {@code recordCount} records. Omits each key's records before its time in
    * {@code markedTimesByKey}, as it does for the manifest's pending erasures.
+   *
+   * @param onOmitted gets the time of each erasure that hides a record. One that has removed
+   *     records is in every standby (safety rule 55)
    */
-  void start(int recordCount, Map<String, Long> markedTimesByKey) {
+  void start(int recordCount, Map<String, Long> markedTimesByKey, LongConsumer onOmitted) {
+    this.onOmitted = onOmitted;
     this.markedTimesByKey = markedTimesByKey;
     remainingCount = recordCount;
     long afterTime =
@@ -111,9 +117,16 @@ final class PartitionRead {
     var collector =
         new RecordCollector(
             maxBytes,
-            record ->
-                record.getTime() >= erasureTimesByKey.getOrDefault(record.getKey(), 0L)
-                    && record.getTime() >= markedTimesByKey.getOrDefault(record.getKey(), 0L),
+            record -> {
+              long erasureTime =
+                  Math.max(
+                      erasureTimesByKey.getOrDefault(record.getKey(), 0L),
+                      markedTimesByKey.getOrDefault(record.getKey(), 0L));
+              if (record.getTime() < erasureTime) {
+                onOmitted.accept(erasureTime);
+              }
+              return record.getTime() >= erasureTime;
+            },
             record -> --remainingCount <= 0);
     ChangeSource.openRuns(
         task,

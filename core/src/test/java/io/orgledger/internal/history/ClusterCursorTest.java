@@ -54,6 +54,27 @@ class ClusterCursorTest {
   }
 
   @Test
+  void omitsErasureTimeThatRelease030CannotDecode() {
+    var cursor = new FeedCursor(0, OLDEST.positions(), /* erasureTime= */ 101);
+
+    assertThat(ClusterCursor.encodeCursor(cursor, firstAtLevel3)).isEqualTo(OLDEST.encode());
+  }
+
+  @Test
+  void keepsErasureTimeInRewoundCursor() {
+    var cursor = new FeedCursor(0, List.of(PartitionCursor.afterTime(101)), /* erasureTime= */ 100);
+    String refusal =
+        ClusterCursor.decodeCursor(ClusterCursor.encodeCursor(cursor, first), OLDEST)
+            .findRefusal(second);
+
+    var rewound =
+        ClusterCursor.decodeCursor(refusal.substring(refusal.lastIndexOf(' ') + 1), OLDEST);
+
+    assertThat(rewound.position())
+        .isEqualTo(new FeedCursor(0, List.of(PartitionCursor.afterTime(100)), 100));
+  }
+
+  @Test
   void keepsLostAttemptsAcrossLosslessPromotion() {
     ClusterRecord.Builder lossy = second.toBuilder();
     lossy.getOriginBuilder().setIsLossy(true).setPromotionMillis(5);

@@ -9,7 +9,9 @@ import io.orgledger.api.RejectedException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class FeedConsumer {
   private static final Pattern REWIND =
       Pattern.compile("changes after (\\S+) a promotion has dropped.* the cursor (\\S+)$");
+  private static final Pattern REREAD =
+      Pattern.compile("depends on an erasure.* changes after (\\S+), read the feed again");
 
   private final Map<String, TreeMap<Long, Change>> changesByKey = new TreeMap<>();
+
+  /** The versions that the copy had at the start of a reread, which may each repeat once. */
+  private final Map<String, Set<Long>> keptVersionsByKey = new TreeMap<>();
+
   private @Nullable String cursor;
   private int rewindCount;
 
@@ -38,19 +46,35 @@ final class FeedConsumer {
           return page.completeTime();
         }
       } catch (RejectedException refusal) {
+        Matcher reread = REREAD.matcher(String.valueOf(refusal.getMessage()));
+        if (cursor != null && reread.find()) {
+          deleteChangesAfter(Instant.parse(reread.group(1)));
+          changesByKey.forEach(
+              (key, changes) -> keptVersionsByKey.put(key, new TreeSet<>(changes.keySet())));
+          cursor = null;
+          continue;
+        }
         Matcher rewind = REWIND.matcher(String.valueOf(refusal.getMessage()));
         check(rewind.find() && !rewind.group(2).equals(cursor), "feed: %s", refusal);
-        Instant cutTime = Instant.parse(rewind.group(1));
-        changesByKey
-            .values()
-            .forEach(changes -> changes.values().removeIf(c -> c.getTime().isAfter(cutTime)));
+        deleteChangesAfter(Instant.parse(rewind.group(1)));
+        keptVersionsByKey.clear();
         cursor = rewind.group(2);
         rewindCount++;
       }
     }
   }
 
+  private void deleteChangesAfter(Instant cutTime) {
+    changesByKey
+        .values()
+        .forEach(changes -> changes.values().removeIf(c -> c.getTime().isAfter(cutTime)));
+  }
+
   private void addChange(Change change) {
+    Set<Long> keptVersions = keptVersionsByKey.get(change.getKey());
+    if (keptVersions != null && keptVersions.remove(change.getVersion())) {
+      return;
+    }
     TreeMap<Long, Change> changes =
         changesByKey.computeIfAbsent(change.getKey(), key -> new TreeMap<>());
     check(
