@@ -493,6 +493,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A scan of the history outlasted its request](fixed/state/history-scan-outlasts-request.md)
 - [Merges of request ids had no reservation](fixed/state/id-merges-without-reservation.md)
 - [A duplicate's status or round was inexact](fixed/state/inexact-duplicate-answers.md)
+- [Two keys' failing large records stopped all timers of their holder](fixed/state/large-records-stop-timers.md)
 - [Reads and copies of large change records exhausted the heap](fixed/state/large-records-exhaust-heap.md)
 - [A large restore reported success and restored nothing](fixed/state/large-restore-changes-nothing.md)
 - [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)

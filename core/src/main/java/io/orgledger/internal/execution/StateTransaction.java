@@ -490,7 +490,10 @@ class StateTransaction extends StateReader implements Transaction {
     state.setDelayStartMillis(delayStartMillis);
   }
 
-  /** Applies a change of a timer or outbox entry, which must succeed even on a full key. */
+  /**
+   * Applies a change of a timer or outbox entry, which must succeed even on a full key. Only a
+   * large change record can be refused, and the firing then runs again.
+   */
   final void applyBookkeeping() {
     long nextDueMillis = computeNextDueMillis();
     long delayStartMillis = computeDelayStartMillis();

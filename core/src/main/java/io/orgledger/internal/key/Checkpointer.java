@@ -153,7 +153,6 @@ final class Checkpointer {
     long writeBytes = held.checkpointFailed ? 0 : settings.checkpointBytes() / 16;
     return evictor.isMemoryFull()
         || !log.getChanges().admitsWrite(held.getListing(), writeBytes)
-        || !log.getChanges().admitsLargeRecord(held.getListing())
         || !backlog.admitsWrite(held, writeBytes, /* overheadBytes= */ 0);
   }
 

@@ -662,9 +662,7 @@ final class PagedKeyState implements KeyState {
       CapturedChange captured =
           CapturedChange.capture(origin, mutations, nowMillis, name -> findCachedValue(name, pins));
       if (captured.computeContentBytes() > capturePolicy.maxInlineBytes()) {
-        if (!origin.equals(CapturedChange.Origin.BOOKKEEPING)) {
-          pins.checkLargeRecordAdmitted();
-        }
+        pins.checkLargeRecordAdmitted();
         captured = captured.withPrecedingWrites(copyLoggedWrites());
       }
       change = captured;

@@ -8,6 +8,7 @@ import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
+import io.orgledger.api.RejectedException;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
 import io.orgledger.internal.execution.Messages;
@@ -18,7 +19,9 @@ import io.orgledger.testkit.simulation.HeldRequest;
 import io.orgledger.testkit.simulation.StoreFault;
 import io.orgledger.testkit.simulation.model.Action;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -44,12 +47,40 @@ class LargeRecordIsolationScenarioTest {
             return Empty.INSTANCE;
           });
 
+  private static final Command<byte[], Empty> REJECT =
+      Command.of(
+          "reject",
+          1,
+          Codec.BYTES,
+          Codec.EMPTY,
+          (transaction, input) -> {
+            throw new RejectedException("rejected", "this command always fails");
+          });
+
+  /** The timer's first failure moves its input to an entry of its own, with a large record. */
+  private static final Command<Empty, Empty> SET_FAILING_TIMER =
+      Command.of(
+          "set-failing-timer",
+          1,
+          Codec.EMPTY,
+          Codec.EMPTY,
+          (transaction, input) -> {
+            transaction.setTimer(
+                "failing", transaction.getTime().plusSeconds(6), REJECT, new byte[200_000]);
+            return Empty.INSTANCE;
+          });
+
   private final Scenario scenario =
       new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
   private final SimulatedReplica holder;
 
   LargeRecordIsolationScenarioTest() {
-    scenario.cluster.setOtherApplication(Application.newBuilder().addCommand(PUT_HALVES).build());
+    scenario.cluster.setOtherApplication(
+        Application.newBuilder()
+            .addCommand(PUT_HALVES)
+            .addCommand(REJECT)
+            .addCommand(SET_FAILING_TIMER)
+            .build());
     holder = scenario.startReplica("a");
     scenario.saveWrite(holder, scenario.createWrite(OTHER_KEY));
   }
@@ -102,6 +133,49 @@ class LargeRecordIsolationScenarioTest {
   }
 
   @Test
+  void firesTimerWhileRecordsOfTwoOtherKeysExceedLimit() {
+    exceedLargeRecordLimit();
+    Call refused = scenario.cluster.submitWrite(holder, createLargeWrite("third"), TIMEOUT);
+    scenario.saveWrite(
+        holder, scenario.cluster.createWrite(OTHER_KEY, Action.Kind.SET_TIMER, 0, 1_000, false));
+    assertThat(scenario.audit.getSavedDueMillis(OTHER_KEY)).isPositive();
+
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(refused.isDone() && refused.isAcknowledged()).as("a large write is saved").isFalse();
+    assertThat(scenario.audit.getSavedDueMillis(OTHER_KEY)).as("the timer's due time").isZero();
+  }
+
+  @Test
+  void delaysLargeRecordOfFailedTimerWhileLimitIsExceeded() {
+    Request request =
+        Messages.encodeWrite(
+            Write.of("timer", RequestId.of("set"), SET_FAILING_TIMER, Empty.INSTANCE));
+    Call call =
+        scenario.cluster.submitRequest(
+            holder, request.getOperation(), request, TIMEOUT, response -> {});
+    assertThat(scenario.waitForResponse(call).isAcknowledged()).isTrue();
+    List<Runnable> ruleRemovers = exceedLargeRecordLimit();
+
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(holder.getMetric("timer_failures_total")).as("the recorded failures").isZero();
+    ruleRemovers.forEach(Runnable::run);
+    scenario.waitUntil(() -> holder.getMetric("timer_failures_total") > 0);
+  }
+
+  /** Returns the tasks that end the failures of the puts. */
+  private List<Runnable> exceedLargeRecordLimit() {
+    List<Runnable> ruleRemovers = new ArrayList<>();
+    for (String key : List.of("failing-1", "failing-2")) {
+      ruleRemovers.add(failRecordPuts(key));
+      submitLargeValues(key, 1);
+      scenario.world.runFor(Duration.ofSeconds(2));
+    }
+    return ruleRemovers;
+  }
+
+  @Test
   void keepsEarlierWritesOfKeyWhoseRunsAreRewrittenWhileItsRecordPutsFail() {
     SimulatedReplica successor = scenario.startReplica("b");
     String otherKey =
@@ -150,8 +224,8 @@ class LargeRecordIsolationScenarioTest {
         request -> request.isPut("") && request.name().contains("/large/"));
   }
 
-  private void failRecordPuts(String key) {
-    scenario.store.addRule(
+  private Runnable failRecordPuts(String key) {
+    return scenario.store.addRule(
         request -> request.name().contains("/large/" + ObjectNames.encodeText(key)),
         StoreFault.FAIL,
         Duration.ZERO);
@@ -162,10 +236,14 @@ class LargeRecordIsolationScenarioTest {
   }
 
   private Call submitLargeValues(int seed) {
+    return submitLargeValues("large", seed);
+  }
+
+  private Call submitLargeValues(String key, int seed) {
     byte[] input = new byte[8_000_000];
     new Random(seed).nextBytes(input);
     Request request =
-        Messages.encodeWrite(Write.of("large", RequestId.of("put-" + seed), PUT_HALVES, input));
+        Messages.encodeWrite(Write.of(key, RequestId.of("put-" + seed), PUT_HALVES, input));
     return scenario.cluster.submitRequest(
         holder, request.getOperation(), request, TIMEOUT, response -> {});
   }
