@@ -55,7 +55,7 @@ final class MessageTransitions {
 
   final Command<MessageAttempt, MessageReceipt> receiveCommand =
       Command.of(
-          "orgledger.message.receive",
+          Messages.RECEIVE_COMMAND,
           1,
           MessageTable.createCodec(MessageAttempt.parser()),
           MessageTable.createCodec(MessageReceipt.parser()),

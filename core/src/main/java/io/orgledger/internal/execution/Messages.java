@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Messages {
   static final String REPORT_COMMAND = "orgledger.outbox.report";
 
+  /** Decides a message at its receiver, and returns the receipt. */
+  public static final String RECEIVE_COMMAND = "orgledger.message.receive";
+
   static final String RESERVED_KEY_MESSAGE =
       "key must not start with U+0000 and \"orgledger/due/\"";
 

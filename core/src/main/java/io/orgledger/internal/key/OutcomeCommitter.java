@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orgledger.internal.base.CommitTiming;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.due.DueIndex;
+import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.OperationRunner.Completed;
 import io.orgledger.internal.execution.ScheduleStatus;
 import io.orgledger.internal.log.EarlyConfirmation;
@@ -29,9 +30,6 @@ final class OutcomeCommitter {
 
   /** Bounds the rate of the roots that delivery attempts and receipts cause on a zonal stream. */
   private static final long ATTEMPT_ROOT_DELAY_NANOS = MILLISECONDS.toNanos(50);
-
-  /** Decides a message at its receiver, and returns the receipt. */
-  private static final String RECEIVE_COMMAND = "orgledger.message.receive";
 
   private final Scheduler scheduler;
   private final LogWriter log;
@@ -77,7 +75,7 @@ final class OutcomeCommitter {
             held, held.isAwaitingMarker() ? () -> held.runAfterMarker(sendAnswer) : sendAnswer);
     // The sender of a message completes it for good with any receipt, also a duplicate's (rule 64).
     Runnable answer =
-        call != null && call.request.getOperation().equals(RECEIVE_COMMAND)
+        call != null && call.request.getOperation().equals(Messages.RECEIVE_COMMAND)
             ? () -> log.runAfterRegionalSave(ATTEMPT_ROOT_DELAY_NANOS, markedAnswer)
             : markedAnswer;
     if (call != null && (status == Status.STATUS_SAVED || status == Status.STATUS_DUPLICATE)) {
