@@ -6,6 +6,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
+- [The hosts outvote a store whose clock has returned from a joint jump (open)](open/hosts-outvote-corrected-store.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)

@@ -112,3 +112,42 @@ Another model, which also wrote none of the changes, covered the table above, th
 | `WeightControllerTest` | Overloaded peers of 0.3.0 | The guard was removed, so such a case would only assert its absence. It costs latency during an upgrade |
 | `GracefulStopTest` (ff2357e3) | A real drain that overruns by less than 12 s outside the engine, as in closing its threads | A bound on real time measures the host. `DrainTimeoutScenarioTest` allows the engine no margin |
 | `IncompleteRecordTest` (39132580) | A large command that takes over 1 s | The same. The test is about change records |
+
+## Third review
+
+A third model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models, mutants, CI scripts and user docs from 39132580 to f19795e8.
+No model search was run. One test file was deleted, `WrongStoreClockScenarioTest`; `ClockVoteScenarioTest` has its case, with a bound on both sides.
+
+### Made stricter, or an expected failure again
+
+| Test or promise | What was weaker | Now |
+| --- | --- | --- |
+| The clock guarantee | It gained "and no wrong time has a majority". [A sequence](../../bugs/open/hosts-outvote-corrected-store.md) that passes at 39132580 now fires a timer early while the store's clock is right | Still weaker. It is a known issue with an expected failure |
+| `PartitionTest` (9c06a3b4) | The loss "of one second" lasted 990 ms, and its known issue was removed. With 1,000 ms a replica is sealed | 1,000 ms is an expected failure and a known issue. 990 ms is a case of its own |
+| `JobInvoiceTest`, two edits | The expected failure became a refusal at level 4, and the contract was removed, although level 3 has no such refusal | The original case is back at level 3, with a known issue |
+| `LivenessCheck` (861556cb) | A withdrawn replica passed. Its 25 s were checked only after the waits for jobs and erasures, and any other reason for being unready then passed too | Such a replica must become ready, and each poll of those waits checks the deadline. That is still 10 s more than before: a withdrawal lasts 20 s by design. [Seed 1552](../../bugs/open/seeds-that-fail.md) exceeds it |
+| `ClockStepTest` | The entry was enqueued after the step, and no longer before it | Both orders. The vote now sends the entry during the step |
+
+### Justified by a change of behavior, or as strict
+
+| Test | Reason |
+| --- | --- |
+| `OutboxIsolationTest` | 2 s was the expected failure's wait. No attempt ends in this test, so 20 s detects the same defect. The case with exact counts now sets the limit, because the default one grows by an attempt a second. Both original forms passed in one run, but depend on real time. `DeliveryOverflowScenarioTest` has the defaults in virtual time |
+| `MessageTest` | It is fixed at level 3, since level 4 no longer gives the refusal that it waits for. `MessageBacklogScenarioTest` has the window of level 4 |
+| `MessageWorkload` | A third of the transfers skip 1,024 sequences, which reaches the new code. Their number and the checks are the same |
+| `RevivedRunTest`, `RestoreTwinTest`, `RestorationTest` | Each job that a restore changes now needs a confirmation. So the case that billed without one is gone, and the twin test confirms the jobs whose runs cannot be billed twice. Its comparisons are the same. The changelog has the upgrade step |
+| `ReferenceModel`, `ErasureScenarioTest`, `ErasureApiTest`, `LedgerServerTest` | An erased id with a timestamp is `rejected`. The model allows one status for each kind of id, with the same check of the version |
+| The acceptance `Call`, `FleetRecording` | They count that rejection as a duplicate, so every check of a duplicate applies. They also accept the former status, which the row above does not |
+| `ArchiveAudit` | A manifest may return to its copy only after a change that no replica has made. A catalog is read from its copy, which must have been equal. Deletions have two more conditions |
+| `StoreAudit`, `EarlyEndAudit`, `SimulatedCluster`, `LedgerRun`, `Accounts`, `EntryModel` | The restorations of the second review. Each is stricter than at 39132580 |
+| `message.pml`, `closure.pml`, `loss.pml` | Each earlier step is still possible, and each assertion remains. The new guards apply only after new steps |
+| `StreamScenarioTest.sealsWithTombstonesOnlyAfterListing` | Under the same faults the seal now succeeds. The former assertions apply to a stream without reservations |
+| `TimeSourceTest`, `ClockStepScenarioTest`, `ServerClockTest` | An exact time replaces an interval, and a step of a day replaces one of 10 minutes. A delayed response gives no time, in place of the host's |
+| Mutants | The edits follow the code, and the expected messages are the same. Two of rule 47 have a new scenario |
+| `ReceiptErasureTest` | Its receiver gets an entry, without which it would store no receipts |
+| The other erasure and standby tests | They lose their marks, and some also search compressed objects. `AzureDialectTest` expects a result in place of a failure for soft delete |
+| Imports of format 1, `BucketTest`, `S3ResponseTest`, `EventSendersTest`, `CallbackFailureTest` | New flags and refusals, which have tests, and one input that is now valid |
+| `.ci/run` | The demo reaches MinIO through nginx. Three checks have fewer cores, and three are new |
+
+The other promises that changed describe what was already so: the assumptions of an erasure's deadline, a delayed put, `events_rejected`, the reserved names, and gaps in invoice numbers after a loss.
+The late expiry of records from before a stop of the fleet is a known issue without a test.

@@ -19,4 +19,4 @@ A loss of 4 s still sealed the isolated replica.
 
 **Cost.** A partition that lets new connections pass in one direction is resolved 1 s later. A loss of a full second or more can still cause a seal.
 
-**Tests.** `PartitionTest.toleratesRetransmissionDelayAfterPacketLossOfOneSecond`, whose loss now ends after 990 ms for new connections, and `PeerKeysTest.opensATestConnectionThatCarriesNoMessage`.
+**Tests.** `PartitionTest.toleratesRetransmissionDelayAfterPacketLossBelowOneSecond` and `PeerKeysTest.opensATestConnectionThatCarriesNoMessage`. The case with a full second is an expected failure.

@@ -318,6 +318,20 @@ class ClockStepTest {
   }
 
   @Test
+  void startsAndRetriesAnEntryThatPrecedesABackwardStepOfTheWallClock() {
+    stepBothClocksAndFire(Duration.ZERO);
+    enqueueNotice();
+    fixture.stepClock(DAY.negated());
+    fixture.fireDueTimers();
+    assertThat(attemptCount).isOne();
+
+    stepAndFire(DAY);
+    advanceBothClocksAndFire(Duration.ofMinutes(1));
+
+    assertThat(attemptCount).isEqualTo(2);
+  }
+
+  @Test
   void retriesAnEntryThatWasFirstSentWhileTheWallClockWasBehind() {
     stepBothClocksAndFire(Duration.ZERO);
     fixture.stepClock(DAY.negated());

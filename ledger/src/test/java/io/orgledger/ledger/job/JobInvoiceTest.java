@@ -123,6 +123,23 @@ class JobInvoiceTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the next run after one combined edit")
+  void givesTwoEditsTheEffectOfOneCombinedEditAtFeatureLevel3() {
+    state.featureLevel = 3;
+    state.putJob("0 0 * * *", "UTC", 1);
+    state.fireUntil(1);
+    JobState combined = state.exportState();
+
+    state.putJob("0 19 * * *", "America/New_York", 1);
+    state.putJob("0 18 * * *", "America/New_York", 1);
+    combined.putJob("0 18 * * *", "America/New_York", 1);
+
+    assertThat(state.getJob().getNextRunAtMillis())
+        .as("the next run after one combined edit")
+        .isEqualTo(combined.getJob().getNextRunAtMillis());
+  }
+
+  @Test
   void refusesSecondEditThatDiffersFromOneCombinedEdit() {
     state.featureLevel = 4;
     state.putJob("0 0 * * *", "UTC", 1);

@@ -3,6 +3,7 @@ package io.orgledger.testkit.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.emulator.admin.LatencyModel;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.membership.Seeds.SeededTest;
 import io.orgledger.testkit.simulation.SimulatedNetwork;
 import java.time.Duration;
@@ -180,10 +181,20 @@ class PartitionTest {
 
   /** After a packet loss of 1 s, Linux retransmits at up to 1.65 s. */
   @Test
+  @ExpectedFailure(message = "seals after the retransmissions")
   void toleratesRetransmissionDelayAfterPacketLossOfOneSecond() {
+    assertNoSealAfterPacketLoss(1000);
+  }
+
+  @Test
+  void toleratesRetransmissionDelayAfterPacketLossBelowOneSecond() {
+    assertNoSealAfterPacketLoss(990);
+  }
+
+  private static void assertNoSealAfterPacketLoss(long lossMillis) {
     Fleet fleet = Fleet.start(0, 3);
     for (int round = 0; round < 8; round++) {
-      fleet.stallLinks(1650, /* lossMillis= */ 990);
+      fleet.stallLinks(1650, lossMillis);
       fleet.runForMillis(5030);
     }
 

@@ -72,6 +72,9 @@ final class LivenessCheck {
   /** Runs after each poll interval of a wait. */
   private Runnable pollCheck = () -> {};
 
+  /** The replicas that were withdrawn after the stable period, and have not been ready since. */
+  private final List<SimulatedReplica> withdrawnReplicas = new ArrayList<>();
+
   LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
     this.cluster = cluster;
     this.sampler = sampler;
@@ -105,6 +108,9 @@ final class LivenessCheck {
     waitUntilResolved(
         () -> findReplica(replica -> !replica.isReady() && !isWithdrawn(replica), "not ready"),
         WRITE_TIMEOUT);
+    withdrawnReplicas.addAll(
+        cluster.getLiveReplicas().stream().filter(LivenessCheck::isWithdrawn).toList());
+    pollCheck = () -> checkWithdrawalDeadline(lastFaultNanos + WITHDRAWAL_TIMEOUT.toNanos());
     waitForJobs();
     checkWrites(keysWithJobs);
     checkReads(cluster::submitStoreRead);
@@ -121,6 +127,7 @@ final class LivenessCheck {
     waitUntilResolved(
         () -> findReplica(LivenessCheck::isWithdrawn, "withdrawn"),
         WITHDRAWAL_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
+    waitUntilResolved(this::findUnrecoveredReplica, WITHDRAWAL_TIMEOUT);
     blocking.waitUntilContained(blockCounts);
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
@@ -156,6 +163,19 @@ final class LivenessCheck {
 
   private static boolean isWithdrawn(SimulatedReplica replica) {
     return Replica.WITHDRAWN_REASON.equals(replica.getEngine().findUnreadyReason());
+  }
+
+  private @Nullable String findUnrecoveredReplica() {
+    withdrawnReplicas.removeIf(replica -> !replica.getProcess().isAlive() || replica.isReady());
+    return findReplica(withdrawnReplicas::contains, "not ready");
+  }
+
+  /** Applies the deadline also during the waits for jobs and erasures, which can outlast it. */
+  private void checkWithdrawalDeadline(long deadlineNanos) {
+    String problem = findUnrecoveredReplica();
+    if (problem != null && world.getNanos() >= deadlineNanos) {
+      throw new Violation(problem + " after " + WITHDRAWAL_TIMEOUT);
+    }
   }
 
   private void runPollInterval() {

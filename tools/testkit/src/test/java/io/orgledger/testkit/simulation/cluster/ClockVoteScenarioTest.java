@@ -156,6 +156,26 @@ class ClockVoteScenarioTest {
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
   }
 
+  /** The hosts keep a time that the store has confirmed, and outvote its correction. */
+  @Test
+  @ExpectedFailure(message = "due time before the delay")
+  void firesNoTimerEarlyOnceStoreClockReturnsFromJointJump() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.startReplica("b");
+    scenario.startReplica("c");
+    int delayMillis = (int) Duration.ofMinutes(20).toMillis();
+    scenario.saveWrite(
+        holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, delayMillis, false));
+    scenario.world.advanceWallClocks(Duration.ofMinutes(10));
+    scenario.world.runFor(Duration.ofMinutes(2));
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time during the jump").isPositive();
+
+    scenario.store.jumpClock(Duration.ofMinutes(-10));
+    scenario.world.runFor(Duration.ofMinutes(17));
+
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time before the delay").isPositive();
+  }
+
   private void startReplicas(int replicaCount) {
     for (String name : List.of("a", "b", "c", "d").subList(0, replicaCount)) {
       replicas.add(scenario.startReplica(name));
