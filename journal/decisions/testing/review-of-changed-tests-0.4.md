@@ -115,8 +115,8 @@ Another model, which also wrote none of the changes, covered the table above, th
 
 ## Third review
 
-A third model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models, mutants, CI scripts and user docs from 39132580 to f19795e8.
-No model search was run. One test file was deleted, `WrongStoreClockScenarioTest`; `ClockVoteScenarioTest` has its case, with a bound on both sides.
+A third model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models, mutants, CI scripts and user docs from 39132580 to 20dbcaf1.
+No model search was run. The mutants whose edit or scenario had changed by f19795e8 were run, and are detected. One test file was deleted, `WrongStoreClockScenarioTest`; `ClockVoteScenarioTest` has its case, with a bound on both sides.
 
 ### Made stricter, or an expected failure again
 
@@ -147,6 +147,7 @@ No model search was run. One test file was deleted, `WrongStoreClockScenarioTest
 | `ReceiptErasureTest` | Its receiver gets an entry, without which it would store no receipts |
 | The other erasure and standby tests | They lose their marks, and some also search compressed objects. `AzureDialectTest` expects a result in place of a failure for soft delete |
 | Imports of format 1, `BucketTest`, `S3ResponseTest`, `EventSendersTest`, `CallbackFailureTest` | New flags and refusals, which have tests, and one input that is now valid |
+| `FeedConsumer` (846236dd) | It follows the new instruction to read the feed again, and skips each version that it has once. It does not compare that version's content, nor check that the refusal was needed. Any other repetition still fails |
 | `.ci/run` | The demo reaches MinIO through nginx. Three checks have fewer cores, and three are new |
 
 The other promises that changed describe what was already so: the assumptions of an erasure's deadline, a delayed put, `events_rejected`, the reserved names, and gaps in invoice numbers after a loss.
