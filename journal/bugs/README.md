@@ -552,6 +552,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The audit of early ends failed a correct run](fixed/testing/early-end-audit-counts-batches.md)
 - [The documents contradicted each other](fixed/testing/documents-contradict-each-other.md)
 - [Checks that had been weakened](fixed/testing/weakened-checks.md)
+- [The archive's first poll built protobuf descriptors during a failover](fixed/testing/archive-poll-builds-descriptors.md)
 
 ## Fixed: time
 

@@ -75,7 +75,7 @@ Another model, which also wrote none of the changes, covered the table above, th
 | `SimulatedCluster`, store reads (13ab0f92) | Any read could be `unavailable` once a zonal bucket had had a put | Only if a zonal bucket has had a fault since the read began, or has lost data |
 | `LedgerRun`, two slow clocks (fd3ce9a8) | A step excused the rejections of the whole run | Only those that end after it. The guarantees assume one right clock, and the exemption covers two codes, for times that both clocks showed as future |
 | `StreamScenarioTest`, `ShardProbeTest` | Expected failures had become tests that assert the leftover object | Both are back beside those tests. The probe's object is a known issue |
-| `FailoverClassLoadingTest` (c99514a6) | 60 classes | 40. The most that was [measured](../../bugs/fixed/testing/tests-measure-the-host.md) is 29 |
+| `FailoverClassLoadingTest` (c99514a6) | 60 classes | **Still 60.** A limit of 40 [failed in CI](../../bugs/fixed/testing/archive-poll-builds-descriptors.md) |
 | The acceptance `EntryModel` | Any offset from 10^15 on, and it had no test | The offset is a millisecond within a second of the `promote` call. `PromotionCheckTest` has four wrong ones |
 | `BlockedErasureScenarioTest` (53d41549) | Head puts failed only with the records in heads of 0.3.0 | Also with the default settings, after a crash and after a drain |
 | `ReplicationScenarioTest` (53d41549) | Every case moved to the settings of 0.3.0, and `copiesKeysOfStoppedFleet` was deleted | `DefaultReplicationScenarioTest` repeats all with the defaults, and that case is back. The two other deleted cases tested a permit that no longer exists |

@@ -33,7 +33,7 @@ class ErasedResultImportTest extends RestoreFixture {
     exportSource();
     Files.writeString(backup, convertToErasedFormat1Line(Files.readAllLines(backup).get(0)));
 
-    expectJson(0, importBackup());
+    expectJson(0, importBackup("--allow-unverified"));
 
     Path restored = directory.resolve("restored.jsonl");
     expectJson(0, target.runCommand("export", "--json", restored.toString()));

@@ -22,8 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class FailoverClassLoadingTest {
   private static final Pattern LOAD_LINE = Pattern.compile("\\[(\\d+)ms] (\\S+) source: ");
 
-  /** Branches that depend on timing link a few lambdas. Without the warm-up, over 250 load. */
-  private static final int MAX_CLASS_COUNT = 40;
+  /**
+   * A replica's first poll of the archive links about 40 lambdas, and can fall into the same
+   * second. Without the warm-up, over 250 classes load.
+   */
+  private static final int MAX_CLASS_COUNT = 60;
 
   private static final List<String> FAILOVER_CLASSES =
       List.of(

@@ -4,6 +4,7 @@ import io.orgledger.api.Replica;
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.embedded.EmbeddedReplica;
 import io.orgledger.internal.log.LogImageWarmUp;
+import io.orgledger.internal.proto.History;
 import io.orgledger.ledger.Ledger;
 import io.orgledger.server.LedgerServer;
 import io.orgledger.server.ServerSettings;
@@ -154,6 +155,8 @@ public final class WarmUp implements AutoCloseable {
           && successor.getRecentHandoffs().join().stream()
               .anyMatch(handoff -> handoff.cause().equals("sealed"))) {
         LogImageWarmUp.indexLogs();
+        // The first hash code of an interval would build these on the protocol thread.
+        var unused = History.getDescriptor();
         return successor;
       }
       holder = successor;
