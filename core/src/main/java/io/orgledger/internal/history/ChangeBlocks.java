@@ -46,8 +46,20 @@ public final class ChangeBlocks {
 
   /** Returns {@code records} as a block of an object. */
   static ByteString encodeBlock(WireBuffer records) {
-    ByteString frame =
-        ObjectFormat.CHANGE_BLOCK.encode(compressRecords(records), FeatureLevel.LEVEL_3);
+    return frameBlock(compressRecords(records));
+  }
+
+  /** Like {@link #encodeBlock}, but only the frame copies the compressed bytes. */
+  static ByteString encodeLargeRecord(WireBuffer record) {
+    return frameBlock(
+        ChangeBlock.newBuilder()
+            .setLength(record.getLength())
+            .setCompressed(Compression.compressWithoutCopy(record.getArray(), record.getLength()))
+            .build());
+  }
+
+  private static ByteString frameBlock(ChangeBlock block) {
+    ByteString frame = ObjectFormat.CHANGE_BLOCK.encode(block, FeatureLevel.LEVEL_3);
     return ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, frame.size()))
         .concat(frame);
   }

@@ -246,7 +246,7 @@ public final class ChangeLog {
     }
     recordCount.increment();
     boolean mustWait = change.precedingWrites() != null || largeRecords.hasWaitingWrites(round);
-    WireBuffer records = mustWait ? new WireBuffer(0) : openChunk.records;
+    WireBuffer records = mustWait ? PackedChanges.createBuffer(change) : openChunk.records;
     int start = records.getLength();
     PackedChanges.writeRecord(round, state.getVersion(), state.getNextDueMillis(), change, records);
     PackedChanges.setTimes(records.getArray(), start, previousTime, time);

@@ -270,7 +270,7 @@ final class LargeRecordWriter {
         };
     // The end of the log cancels the upload without a callback.
     scheduler.computeAsync(
-        () -> ChangeBlocks.encodeBlock(record),
+        () -> ChangeBlocks.encodeLargeRecord(record),
         body -> uploader.uploadObject(name, body, isAbandoned, isStored -> onEnded.run()));
   }
 

@@ -51,6 +51,12 @@ public final class PackedChanges {
     long getRound();
   }
 
+  /** The tags and lengths of an entry, its name and its two values. */
+  private static final int MAX_ENTRY_OVERHEAD_BYTES = 20;
+
+  /** Above the key, the operation, the request id and the numbers of a record. */
+  private static final int MAX_RECORD_OVERHEAD_BYTES = 4 << 10;
+
   private PackedChanges() {}
 
   static long getKeyHash(byte[] bytes, int offset) {
@@ -114,6 +120,17 @@ public final class PackedChanges {
     }
     output.writeVarintField(ChangeRecord.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
     endRecord(start, isErasure, output);
+  }
+
+  /** Returns a buffer for one record, which need not copy a large one as it grows. */
+  static WireBuffer createBuffer(CapturedChange change) {
+    return new WireBuffer(
+        change.precedingWrites() == null
+            ? 0
+            : Math.toIntExact(
+                change.computeContentBytes()
+                    + (long) MAX_ENTRY_OVERHEAD_BYTES * change.mutations().size()
+                    + MAX_RECORD_OVERHEAD_BYTES));
   }
 
   /** Like {@link #writeRecord}, for a record that has its own object. */

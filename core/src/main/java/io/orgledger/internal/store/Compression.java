@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 
 /** The zstd frames inside stored messages. */
 public final class Compression {
@@ -30,6 +31,13 @@ public final class Compression {
     byte[] output = maxBytes <= SCRATCH_BYTES ? SCRATCH.get() : new byte[maxBytes];
     long outputLength = Zstd.compressByteArray(output, 0, output.length, input, 0, length, LEVEL);
     return ByteString.copyFrom(output, 0, (int) outputLength);
+  }
+
+  /** Like {@link #compressBytes}, but the result retains an array of about {@code length} bytes. */
+  public static ByteString compressWithoutCopy(byte[] input, int length) {
+    byte[] output = new byte[(int) Zstd.compressBound(length)];
+    long outputLength = Zstd.compressByteArray(output, 0, output.length, input, 0, length, LEVEL);
+    return UnsafeByteOperations.unsafeWrap(output, 0, (int) outputLength);
   }
 
   /**
