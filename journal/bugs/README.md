@@ -6,7 +6,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
-- [The hosts outvote a store whose clock has returned from a joint jump (open)](open/hosts-outvote-corrected-store.md)
+- [Most steps of a clock still delay jobs (open)](open/clock-step-delays-jobs.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
@@ -587,5 +587,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A holder with a wrong clock collected nothing](fixed/time/webhook-timestamp-of-wrong-clock.md)
 - [A starting replica trusted the wrong clock](fixed/time/wrong-clock-at-startup.md)
 - [One holder's wrong clock had final effects](fixed/time/wrong-holder-clock.md)
+- [The clock vote took a correction for a wrong step, and ran jobs early](fixed/time/hosts-outvote-corrected-store.md)
+- [A peer without a steady time voted for a jump](fixed/time/unsteady-peer-votes-for-jump.md)
 - [A wrong store clock stopped all jobs and invoices](fixed/time/wrong-store-clock-stops-jobs.md)
 - [A skewed clock failed all store requests](fixed/time/skewed-clock-fails-signatures.md)

@@ -122,7 +122,7 @@ No model search was run. The mutants whose edit or scenario had changed by f1979
 
 | Test or promise | What was weaker | Now |
 | --- | --- | --- |
-| The clock guarantee | It gained "and no wrong time has a majority". [A sequence](../../bugs/open/hosts-outvote-corrected-store.md) that passes at 39132580 now fires a timer early while the store's clock is right | Still weaker. It is a known issue with an expected failure |
+| The clock guarantee | It gained "and no wrong time has a majority". [A sequence](../../bugs/fixed/time/hosts-outvote-corrected-store.md) that passes at 39132580 now fires a timer early while the store's clock is right | Restored for jobs. Stored times keep the condition |
 | `PartitionTest` (9c06a3b4) | The loss "of one second" lasted 990 ms, and its known issue was removed. With 1,000 ms a replica is sealed | 1,000 ms is an expected failure and a known issue. 990 ms is a case of its own |
 | `JobInvoiceTest`, two edits | The expected failure became a refusal at level 4, and the contract was removed, although level 3 has no such refusal | The original case is back at level 3, with a known issue |
 | `LivenessCheck` (861556cb) | A withdrawn replica passed. Its 25 s were checked only after the waits for jobs and erasures, and any other reason for being unready then passed too | Such a replica must become ready, and each poll of those waits checks the deadline. That is still 10 s more than before: a withdrawal lasts 20 s by design. [Seed 1552](../../bugs/open/seeds-that-fail.md) exceeds it |

@@ -48,23 +48,22 @@ a pause looks like a jump of both local clocks. For a minute after a jump, a tim
 
 ### The vote
 
-The interval alone [stopped all jobs beside a wrong store](../../bugs/fixed/time/wrong-store-clock-stops-jobs.md). `ClockVote` narrows it to one time if a majority of the clocks has that time.
+The interval alone [stopped all jobs beside a wrong store](../../bugs/fixed/time/wrong-store-clock-stops-jobs.md). `ClockVote` narrows it to one time if a majority of the clocks has that time, and it is the earlier one.
 
 A time is *steady* if the store has confirmed it within 2.5 s, and only monotonic time has been added since. Each ack has its sender's host time while that is steady, and whether it disputes the store.
 The votes are the host, the store, the replica's own steady time, and the peers that have answered within 3 s.
 
 | Fault | Result |
 | --- | --- |
-| Hosts step, even all of them | Each continues at its steady time, which the store confirms |
-| The store steps back | The host wins, also without peers |
+| Hosts step, or the store steps back | The interval applies. The steady time first won here, which [ran jobs early after a correction](../../bugs/fixed/time/hosts-outvote-corrected-store.md) |
 | The store steps ahead | The host wins with one peer. Its monotonic clock has no vote here, since a suspension of the machine stops both |
-| A replica joins beside a wrong store | Its host wins if the peers confirm it, and is then steady. So the time survives deploys |
+| A replica joins beside a store that is ahead | Its host wins if the peers confirm it, and is then steady. So the time survives deploys |
 | A host and the store jump together | The steady time wins with two peers, and with one the jobs wait. A replica that starts in the jump needs one peer more for each |
 | The store drifts, or is wrong when all replicas start | No time is steady, so the interval applies |
 
 | Option | Verdict |
 | --- | --- |
-| A plain majority of the hosts' clocks | Hosts share a machine or a time server. The mutants `unconfirmed-hosts-outvote-the-store` and `drifting-hosts-outvote-the-store` each fire a timer early. The last row above has the same readings as those, so no vote can resolve it |
+| A plain majority of the hosts' clocks | Hosts share a machine or a time server. The mutants `unconfirmed-hosts-outvote-the-store` and `drifting-hosts-outvote-the-store` each accept a wrong time. The last row above has the same readings as those, so no vote can resolve it |
 | Acks carry the skew, which no delay falsifies | On paper: a peer that has not seen the store's step yet would confirm the wrong store |
 | Any peer can object to a host and a store that agree | On paper: acks that wait in an overloaded replica look like slow clocks. Only a peer that itself disputes the store, or that has the replica's steady time, objects |
 

@@ -39,21 +39,16 @@ final class ClockExchange {
     if (!store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
       return ack;
     }
-    long steadyMillis = timeSource.getSteadyHostMillis();
-    return ack.setSteadyClockMillis(steadyMillis)
-        .setDisputesStoreClock(
-            steadyMillis != 0
-                && Math.abs(timeSource.getSkewMillis()) > TimeSource.TOLERANCE_MILLIS);
+    return ack.setSteadyClockMillis(timeSource.getSteadyHostMillis())
+        .setDisputesStoreClock(Math.abs(timeSource.getSkewMillis()) > TimeSource.TOLERANCE_MILLIS);
   }
 
   void recordPeerClock(Member sender, Ack ack) {
     Reading reading =
-        ack.getSteadyClockMillis() == 0
-            ? Reading.UNSTEADY
-            : new Reading(
-                /* isSteady= */ true,
-                ack.getSteadyClockMillis() - NANOSECONDS.toMillis(scheduler.getNanos()),
-                ack.getDisputesStoreClock());
+        new Reading(
+            /* isSteady= */ ack.getSteadyClockMillis() != 0,
+            ack.getSteadyClockMillis() - NANOSECONDS.toMillis(scheduler.getNanos()),
+            ack.getDisputesStoreClock());
     TimedReading previous =
         readingsByAddress.put(sender.address(), new TimedReading(reading, clock.getTick()));
     if (reading.disputesStore() && (previous == null || !previous.reading().disputesStore())) {

@@ -12,7 +12,10 @@ import java.util.function.Predicate;
  *
  * <p>Hosts can share an error, so their number alone proves nothing. A time must therefore be
  * <em>steady</em> to win against the store: the store has once confirmed it, and only monotonic
- * time has been added since. The replica's own steady time is a further vote.
+ * time has been added since. The replica's own steady time is a further vote against a jump.
+ *
+ * <p>A wrong step and the correction of a shared error have the same readings. The earliest time is
+ * therefore never after a disputed clock of the host or the store, whatever the majority.
  *
  * <p>All times are offsets: epoch milliseconds minus the monotonic time. See
  * journal/decisions/time/clocks.md.
@@ -20,12 +23,8 @@ import java.util.function.Predicate;
 final class ClockVote {
   private static final long UNKNOWN = Long.MIN_VALUE;
 
-  /** After a jump of both clocks, the correction of one of them must not look like a fault. */
-  private static final long SETTLING_MILLIS = 60_000;
-
   private final PeerClocks peerClocks;
   private long steadyMillis = UNKNOWN;
-  private long settlingEndMillis = Long.MIN_VALUE;
 
   private long earliestMillis;
   private long latestMillis;
@@ -35,11 +34,11 @@ final class ClockVote {
   }
 
   /** Sets {@link #getEarliestMillis} and {@link #getLatestMillis}, which a majority makes equal. */
-  void decideTime(long hostMillis, long storeMillis, long monotonicMillis) {
+  void decideTime(long hostMillis, long storeMillis) {
     if (Math.abs(storeMillis - hostMillis) <= TOLERANCE_MILLIS) {
-      decideWithAgreement(hostMillis, storeMillis, monotonicMillis);
+      decideWithAgreement(hostMillis, storeMillis);
     } else {
-      decideWithSkew(hostMillis, storeMillis, monotonicMillis >= settlingEndMillis);
+      decideWithSkew(hostMillis, storeMillis);
     }
   }
 
@@ -61,14 +60,11 @@ final class ClockVote {
   }
 
   /** The host and the store agree, but may have jumped together, also before the start. */
-  private void decideWithAgreement(long hostMillis, long storeMillis, long monotonicMillis) {
+  private void decideWithAgreement(long hostMillis, long storeMillis) {
     boolean hasJumped =
         steadyMillis != UNKNOWN && Math.abs(hostMillis - steadyMillis) > TOLERANCE_MILLIS;
     if ((hasJumped || peerClocks.hasDispute()) && applyObjection(hostMillis, hasJumped)) {
       return;
-    }
-    if (hasJumped) {
-      settlingEndMillis = monotonicMillis + SETTLING_MILLIS;
     }
     // A drift passes through the imprecise skews, and does not show which clock is wrong.
     steadyMillis = isNear(hostMillis, storeMillis) ? hostMillis : UNKNOWN;
@@ -87,44 +83,35 @@ final class ClockVote {
     // A peer that does not dispute the store yet may be about to jump too, so it only delays.
     int objectionCount =
         hasJumped ? countPeers(peers, peer -> isNear(peer, rivalMillis)) + 1 : disputeCount;
+    // A peer that disputes the store does not support its time, even without a steady one.
+    objectionCount += countPeers(peers, peer -> !peer.isSteady() && peer.disputesStore());
     if (2 * objectionCount < voteCount) {
       return false;
     }
     if (!hasJumped) {
       discardSteadyTime();
     }
-    boolean hasMajority = 2 * disputeCount > voteCount && (hasJumped || rivalMillis < hostMillis);
+    boolean hasMajority = 2 * disputeCount > voteCount && rivalMillis < hostMillis;
     setInterval(rivalMillis, hasMajority ? rivalMillis : hostMillis);
     return true;
   }
 
-  private void decideWithSkew(long hostMillis, long storeMillis, boolean isSettled) {
+  private void decideWithSkew(long hostMillis, long storeMillis) {
     List<Reading> peers = peerClocks.getReadings();
-    boolean isHostSteady = isSteady(hostMillis);
-    // The suspension of a machine stops its wall and monotonic clocks, so both can be behind.
-    int ownVoteCount = isSettled && isHostSteady && storeMillis < hostMillis ? 2 : 1;
-    if (ownVoteCount + countDisputes(peers, hostMillis) > 1 + countOpponents(peers, hostMillis)) {
-      steadyMillis = isHostSteady ? steadyMillis : hostMillis;
+    // The monotonic clock has no vote: the suspension of a machine stops it with the wall clock.
+    boolean hasMajority = countDisputes(peers, hostMillis) > countOpponents(peers, hostMillis);
+    if (hasMajority && hostMillis < storeMillis) {
+      steadyMillis = isSteady(hostMillis) ? steadyMillis : hostMillis;
       setInterval(hostMillis, hostMillis);
-    } else if (isSettled && !isHostSteady && isSteadyTimeConfirmed(peers, storeMillis)) {
-      setInterval(steadyMillis, steadyMillis);
     } else {
       setInterval(hostMillis, storeMillis);
     }
   }
 
-  /** Returns whether the steady time, the store and peers outvote a host clock that has stepped. */
-  private boolean isSteadyTimeConfirmed(List<Reading> peers, long storeMillis) {
-    return steadyMillis != UNKNOWN
-        && Math.abs(storeMillis - steadyMillis) <= TOLERANCE_MILLIS
-        && 2 + countPeers(peers, peer -> isNear(peer, steadyMillis))
-            > 1 + countOpponents(peers, steadyMillis);
-  }
-
   private static long findMedianDispute(List<Reading> peers, long defaultMillis) {
     long[] offsets =
         peers.stream()
-            .filter(Reading::disputesStore)
+            .filter(peer -> peer.isSteady() && peer.disputesStore())
             .mapToLong(Reading::offsetMillis)
             .sorted()
             .toArray();

@@ -14,13 +14,11 @@ public final class PeerClocks {
    * The clock of one peer.
    *
    * @param isSteady whether the peer's host clock is {@linkplain TimeSource#getSteadyHostMillis
-   *     steady}. If not, the other components have no meaning
+   *     steady}. If not, {@code offsetMillis} has no meaning
    * @param offsetMillis the peer's epoch time minus this process's monotonic time
    * @param disputesStore whether the peer's clock and the store's disagree
    */
-  public record Reading(boolean isSteady, long offsetMillis, boolean disputesStore) {
-    public static final Reading UNSTEADY = new Reading(false, 0, false);
-  }
+  public record Reading(boolean isSteady, long offsetMillis, boolean disputesStore) {}
 
   public void setReadings(List<Reading> newReadings) {
     readings = newReadings;

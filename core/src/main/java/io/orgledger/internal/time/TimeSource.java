@@ -109,7 +109,7 @@ public final class TimeSource {
     long storeMillis = storeOffsetMillis + monotonicMillis;
     recordSkew(storeMillis - hostMillis, monotonicMillis);
     long hostOffsetMillis = hostMillis - monotonicMillis;
-    vote.decideTime(hostOffsetMillis, storeOffsetMillis, monotonicMillis);
+    vote.decideTime(hostOffsetMillis, storeOffsetMillis);
     if (monotonicMillis < gapEndMillis) {
       // The store's last date has advanced by the gap too, so it confirms nothing.
       vote.discardSteadyTime();

@@ -37,16 +37,14 @@ class TimeSourceTest implements Scheduler {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0, true", "-1, 0, true", "0, 1, false", "0, -1, true"})
-  void containsTrueTimeAfterStepOfOneClock(int wallSign, int storeSign, boolean hasMajority) {
+  @CsvSource({"1, 0", "-1, 0", "0, 1", "0, -1"})
+  void containsTrueTimeAfterStepOfOneClock(int wallSign, int storeSign) {
     startPolling();
     for (long errorMillis : new long[] {5_001, 900_000, 900_001, DAY_MILLIS, 0}) {
       wallOffsetMillis = wallSign * errorMillis;
       storeOffsetMillis = storeSign * errorMillis;
       elapsedMillis += 250;
-      assertInterval(
-          hasMajority ? 0 : wallOffsetMillis + storeOffsetMillis,
-          hasMajority || errorMillis <= 900_000);
+      assertInterval(wallOffsetMillis + storeOffsetMillis, errorMillis <= 900_000);
     }
   }
 
@@ -150,7 +148,7 @@ class TimeSourceTest implements Scheduler {
     assertInterval(0, /* isBounded= */ true);
 
     wallOffsetMillis = DAY_MILLIS;
-    assertInterval(0, /* isBounded= */ true);
+    assertInterval(DAY_MILLIS, /* isBounded= */ false);
   }
 
   @Test

@@ -25,7 +25,7 @@ class ClockStepScenarioTest {
   @ValueSource(booleans = {false, true})
   void firesTimerAfterItsDelayWhenClockReturns(boolean stepsAllClocks) {
     setTimerWithClockAhead(stepsAllClocks);
-    stepClocks(stepsAllClocks, Duration.ofDays(-1));
+    stepClocks(stepsAllClocks, getStep(stepsAllClocks).negated());
 
     scenario.world.runFor(Duration.ofMillis(2_900));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
@@ -38,7 +38,7 @@ class ClockStepScenarioTest {
   void firesTimerAtSuccessorWhoseClockIsRight(boolean stepsAllClocks) {
     setTimerWithClockAhead(stepsAllClocks);
     holder.getProcess().crash();
-    stepClocks(stepsAllClocks, Duration.ofDays(-1));
+    stepClocks(stepsAllClocks, getStep(stepsAllClocks).negated());
     scenario.startReplica("b");
 
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
@@ -67,15 +67,16 @@ class ClockStepScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {40, -40})
-  void savesEventAndFiresTimerOnTimeWhileWallClockIsWrong(int offsetDays) {
+  void savesEventAndFiresTimerOnceWallClockIsCorrected(int offsetDays) {
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
     holder.getProcess().jumpClock(Duration.ofDays(offsetDays));
     scenario.saveWrites(holder, 1);
 
-    scenario.world.runFor(Duration.ofSeconds(2));
+    scenario.world.runFor(Duration.ofSeconds(4));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isPositive();
-    scenario.world.runFor(Duration.ofSeconds(2));
+    holder.getProcess().jumpClock(Duration.ofDays(-offsetDays));
+    scenario.world.runFor(Duration.ofSeconds(1));
     assertThat(scenario.audit.getSavedDueMillis(KEY)).isZero();
   }
 
@@ -192,6 +193,11 @@ class ClockStepScenarioTest {
         .isPositive();
   }
 
+  /** Beyond the maximum skew, a step of one clock would make the write unavailable. */
+  private static Duration getStep(boolean stepsAllClocks) {
+    return stepsAllClocks ? Duration.ofDays(1) : Duration.ofMinutes(10);
+  }
+
   private void stepClocks(boolean stepsAllClocks, Duration offset) {
     if (stepsAllClocks) {
       scenario.world.advanceWallClocks(offset);
@@ -201,7 +207,7 @@ class ClockStepScenarioTest {
   }
 
   private void setTimerWithClockAhead(boolean stepsAllClocks) {
-    stepClocks(stepsAllClocks, Duration.ofDays(1));
+    stepClocks(stepsAllClocks, getStep(stepsAllClocks));
     scenario.saveWrite(
         holder, scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, 3_000, false));
   }

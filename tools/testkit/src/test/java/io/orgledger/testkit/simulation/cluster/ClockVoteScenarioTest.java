@@ -23,7 +23,7 @@ class ClockVoteScenarioTest {
   private long dueMillis;
 
   @ParameterizedTest
-  @CsvSource({"1, -60", "2, -60", "2, 60", "3, -60", "3, 60", "3, -10", "4, 57600"})
+  @CsvSource({"2, 60", "3, 60", "4, 57600"})
   void firesTimerOnTimeWhileOnlyStoreClockIsWrong(int replicaCount, int offsetMinutes) {
     startReplicasWithTimer(replicaCount);
 
@@ -32,6 +32,68 @@ class ClockVoteScenarioTest {
     assertTimerFiresOnTime();
     setTimer();
     assertTimerFiresOnTime();
+  }
+
+  /** A store that steps back has the same readings as one that is corrected. */
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeAfterStoreClockStepsBack() {
+    startReplicasWithTimer(3);
+
+    scenario.store.jumpClock(Duration.ofHours(-1));
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeAtOnlyReplicaWhileStoreClockIsAhead() {
+    startReplicasWithTimer(1);
+
+    scenario.store.jumpClock(Duration.ofHours(1));
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeAfterStepOfStoreClockWithSmallSkew() {
+    startReplicasWithTimer(3);
+    scenario.store.jumpClock(Duration.ofSeconds(4));
+    scenario.world.runFor(Duration.ofSeconds(10));
+
+    scenario.store.jumpClock(Duration.ofHours(1));
+
+    assertTimerFiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void firesNoTimerEarlyOnceHostClocksReturnFromJointJump(int replicaCount) {
+    startReplicas(replicaCount);
+    int delayMillis = (int) Duration.ofMinutes(20).toMillis();
+    scenario.saveWrite(
+        replicas.get(0),
+        scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, delayMillis, false));
+    scenario.world.advanceWallClocks(Duration.ofMinutes(16));
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    replicas.forEach(replica -> replica.getProcess().jumpClock(Duration.ofMinutes(-16)));
+    scenario.world.runFor(Duration.ofMinutes(3));
+
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time before the delay").isPositive();
+  }
+
+  @Test
+  void firesNoTimerEarlyInJointJumpWhilePeerHasSmallSkew() {
+    startReplicasWithTimer(3);
+    replicas.get(1).getProcess().jumpClock(Duration.ofSeconds(-4));
+    scenario.world.runFor(Duration.ofSeconds(10));
+
+    jumpClocksOfHolderAndStore(DAY);
+    scenario.world.runFor(DELAY.dividedBy(2));
+
+    assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time before the delay").isPositive();
   }
 
   @Test
@@ -51,11 +113,10 @@ class ClockVoteScenarioTest {
     scenario.waitUntil(() -> keys.stream().allMatch(k -> scenario.audit.getSavedDueMillis(k) == 0));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {-60, 60})
-  void firesTimerOnTimeAfterAllReplicasAreReplacedWhileStoreClockIsWrong(int offsetMinutes) {
+  @Test
+  void firesTimerOnTimeAfterAllReplicasAreReplacedWhileStoreClockIsWrong() {
     startReplicasWithTimer(2);
-    scenario.store.jumpClock(Duration.ofMinutes(offsetMinutes));
+    scenario.store.jumpClock(Duration.ofHours(1));
 
     for (int index = 0; index < 2; index++) {
       scenario.startReplica("new-" + index);
@@ -65,12 +126,13 @@ class ClockVoteScenarioTest {
     assertTimerFiresOnTime();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {-1, 1})
-  void firesTimerOnTimeWhileAllHostClocksAreWrong(int offsetDays) {
+  /** The replicas have the same readings as after the correction of their hosts. */
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeWhileAllHostClocksAreWrong() {
     startReplicasWithTimer(4);
 
-    replicas.forEach(replica -> replica.getProcess().jumpClock(Duration.ofDays(offsetDays)));
+    replicas.forEach(replica -> replica.getProcess().jumpClock(DAY));
 
     assertTimerFiresOnTime();
   }
@@ -97,6 +159,29 @@ class ClockVoteScenarioTest {
     }
 
     assertTimerFiresOnTime();
+  }
+
+  @Test
+  void trustsNoHostClocksThatDriftBehind() {
+    startReplicasWithTimer(2);
+
+    for (int second = 0; second < 1_000; second++) {
+      replicas.forEach(replica -> replica.getProcess().jumpClock(Duration.ofSeconds(-1)));
+      scenario.world.runFor(Duration.ofSeconds(1));
+    }
+
+    assertTimerWaitsFor(DELAY.multipliedBy(2));
+  }
+
+  @Test
+  void trustsNoHostClocksThatAllStartBehind() {
+    startReplicasWithTimer(1);
+    replicas.get(0).getProcess().crash();
+    scenario.store.jumpClock(Duration.ofHours(1));
+
+    List.of("b", "c", "d").forEach(name -> scenario.cluster.startReplica(name, name));
+
+    assertTimerWaitsFor(DELAY.multipliedBy(2));
   }
 
   /** The replicas have the same readings as with hosts that are all ahead. */
@@ -156,9 +241,7 @@ class ClockVoteScenarioTest {
     scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
   }
 
-  /** The hosts keep a time that the store has confirmed, and outvote its correction. */
   @Test
-  @ExpectedFailure(message = "due time before the delay")
   void firesNoTimerEarlyOnceStoreClockReturnsFromJointJump() {
     SimulatedReplica holder = scenario.startReplica("a");
     scenario.startReplica("b");
@@ -198,6 +281,13 @@ class ClockVoteScenarioTest {
   private void jumpClocksOfHolderAndStore(Duration offset) {
     replicas.get(0).getProcess().jumpClock(offset);
     scenario.store.jumpClock(offset);
+  }
+
+  private void assertTimerWaitsFor(Duration duration) {
+    scenario.world.runFor(duration);
+    assertThat(scenario.audit.getSavedDueMillis(KEY))
+        .as("due time beyond the maximum skew")
+        .isPositive();
   }
 
   private void assertTimerFiresOnTime() {
