@@ -151,6 +151,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Listings failed after a command that recorded and billed usage](fixed/ledger/command-records-and-bills-usage.md)
 - [Reads of the time after an import got 410](fixed/ledger/import-hides-later-times.md)
 - [A new event under an erased id was dropped as a duplicate](fixed/ledger/erased-id-drops-new-event.md)
+- [An event that two restores had undone was billed again](fixed/ledger/event-of-two-kept-invoices.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)

@@ -498,6 +498,47 @@ class RestorationTest {
     assertThat(readUsage()).containsExactly(1530L, 0L);
   }
 
+  private InvoiceRequest createPeriodRequest(int hour, boolean collects) {
+    return createRequest("period-" + hour, collects)
+        .setUsageBeforeMillis(day.plus(hour, ChronoUnit.HOURS).toEpochMilli())
+        .build();
+  }
+
+  private void billPaidPeriod(int hour) {
+    Invoice invoice = runCommand(Invoices.CREATE, createPeriodRequest(hour, true));
+    waitUntil(
+        () ->
+            runQuery(Invoices.GET, invoice.getId()).requireValue().getStatus()
+                == Invoice.Status.STATUS_PAID);
+  }
+
+  private long sendPeriodEvent(String id, int quantity, int hour) {
+    Instant timestamp = day.plus(hour, ChronoUnit.HOURS).minusSeconds(1800);
+    return submitWrite(Usage.newWrite(ORG, id, UsageEvent.of("api", quantity, timestamp)))
+        .version();
+  }
+
+  @Test
+  void eventOfTwoKeptInvoicesOffsetsNegativeSumOfNewerOne() {
+    long firstVersion = sendPeriodEvent("first", 1, 1);
+    sendPeriodEvent("undone", 500, 1);
+    billPaidPeriod(1);
+    restoreVersion(firstVersion);
+    long secondVersion = sendPeriodEvent("second", 1000, 2);
+    runCommand(Invoices.CREATE, createPeriodRequest(2, false));
+    sendPeriodEvent("undone", 500, 1);
+    sendPeriodEvent("third", 30, 3);
+    billPaidPeriod(3);
+
+    restoreVersion(secondVersion);
+    sendPeriodEvent("undone", 500, 1);
+    sendPeriodEvent("third", 30, 3);
+
+    assertThat(runCommand(Invoices.CREATE, createPeriodRequest(2, false)).getTotal())
+        .isEqualTo(500);
+    assertThat(readUsage()).containsExactly(1531L, 0L);
+  }
+
   @Test
   void invoiceOfOtherMeterDoesNotHideResentEventOfKeptInvoice() {
     long version = sendEvent("e1", 1000).version();

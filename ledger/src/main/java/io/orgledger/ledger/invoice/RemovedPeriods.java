@@ -135,6 +135,7 @@ final class RemovedPeriods {
             Period.newBuilder()
                 .setInvoiceNumber(number)
                 .setVersion(version)
+                .setRestoreVersion(transaction.getVersion())
                 .setEventsEndMillis(end.getValue());
         Optional.ofNullable(getTimes(differenceMillisByNumber, number).get(end.getKey()))
             .ifPresent(period::setDifferenceMillis);

@@ -33,12 +33,24 @@ public final class ResentUsage {
       return OptionalLong.empty();
     }
     long eventMillis = event.timestamp().toEpochMilli();
-    return versions.stream()
-        .sorted()
-        .flatMap(version -> findPeriod(stored, version, eventMillis).stream())
-        .filter(Period::hasDifferenceMillis)
-        .mapToLong(Period::getDifferenceMillis)
-        .findFirst();
+    Period billing = null;
+    for (long version : versions.stream().sorted().toList()) {
+      Period period =
+          findPeriod(stored, version, eventMillis).filter(Period::hasDifferenceMillis).orElse(null);
+      if (period != null && (billing == null || hasTakenResentEvent(period, billing, version))) {
+        billing = period;
+      }
+    }
+    return billing == null ? OptionalLong.empty() : OptionalLong.of(billing.getDifferenceMillis());
+  }
+
+  /**
+   * Returns whether {@code later} has taken the event that {@code version} added to the sum of
+   * {@code earlier}. If a restore has computed that sum after {@code version}, it lacks the event.
+   */
+  private static boolean hasTakenResentEvent(Period later, Period earlier, long version) {
+    return earlier.getRestoreVersion() < version
+        && earlier.getDifferenceMillis() <= later.getDifferenceMillis();
   }
 
   private static Optional<Period> findPeriod(UndonePeriods stored, long version, long eventMillis) {
