@@ -7,6 +7,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
 - [Most steps of a clock still delay jobs (open)](open/clock-step-delays-jobs.md)
+- [Repeated usage is billed again if its order among the invoices is unknown (open)](open/resent-usage-without-version.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)
@@ -152,6 +153,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Reads of the time after an import got 410](fixed/ledger/import-hides-later-times.md)
 - [A new event under an erased id was dropped as a duplicate](fixed/ledger/erased-id-drops-new-event.md)
 - [An event that two restores had undone was billed again](fixed/ledger/event-of-two-kept-invoices.md)
+- [After a restore, the invoice of its period omitted a new job's run](fixed/ledger/new-job-run-leaves-its-period.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)

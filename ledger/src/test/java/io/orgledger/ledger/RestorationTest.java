@@ -23,6 +23,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.history.Difference;
 import io.orgledger.ledger.history.EventFilter;
@@ -537,6 +538,61 @@ class RestorationTest {
     assertThat(runCommand(Invoices.CREATE, createPeriodRequest(2, false)).getTotal())
         .isEqualTo(500);
     assertThat(readUsage()).containsExactly(1531L, 0L);
+  }
+
+  private void runEventJob() {
+    putJob(
+        createSetupJob(day).setEvent(EventAction.newBuilder().setMeter("api").setQuantity("500")));
+    runCommand(Organizations.RESUME, Empty.INSTANCE);
+    waitUntil(() -> readSetupJob().getRunCount() + readSetupJob().getFailureCount() > 0);
+  }
+
+  @Test
+  void runOfNewEventJobStaysInItsPeriodAfterRestore() {
+    long version = sendPeriodEvent("second", 1000, 2);
+    billPaidPeriod(2);
+    restoreVersion(version);
+
+    runEventJob();
+
+    assertThat(runCommand(Invoices.CREATE, createPeriodRequest(1, false)).getTotal())
+        .isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedFailure(message = "but was: 1500L")
+  void repeatedInvoiceOmitsBackdatedJobRunOfKeptInvoice() {
+    long version = sendPeriodEvent("first", 1000, 1);
+    runCommand(Invoices.CREATE, createPeriodRequest(1, false));
+    runEventJob();
+    sendPeriodEvent("second", 30, 2);
+    billPaidPeriod(2);
+
+    restoreVersion(version);
+    runEventJob();
+    runCommand(Jobs.RETRY_CONFIRMED, "setup");
+    waitUntil(() -> readSetupJob().getRunCount() == 1);
+
+    assertThat(runCommand(Invoices.CREATE, createPeriodRequest(1, false)).getTotal())
+        .isEqualTo(1000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "but was: 1500L")
+  void repeatedInvoiceOmitsResentEventOfKeptInvoiceFromFeatureLevel3() {
+    cluster.setFeatureLevel(3);
+    long version = sendPeriodEvent("first", 1000, 1);
+    runCommand(Invoices.CREATE, createPeriodRequest(1, false));
+    sendEvent("late", 500);
+    sendPeriodEvent("second", 30, 2);
+    billPaidPeriod(2);
+    cluster.setFeatureLevel(4);
+
+    restoreVersion(version);
+    sendEvent("late", 500);
+
+    assertThat(runCommand(Invoices.CREATE, createPeriodRequest(1, false)).getTotal())
+        .isEqualTo(1000);
   }
 
   @Test

@@ -22,9 +22,9 @@ public final class ResentUsage {
 
   /** Returns the time with which such an {@code event} must be billed, or nothing for any other. */
   static OptionalLong findBillingTime(Transaction transaction, UsageEvent event) {
-    // The repeated run of a job has no request id, and preceded every invoice of its time.
-    List<Long> versions =
-        transaction.getFiredTimer() != null ? List.of(0L) : transaction.listUndoneRequestVersions();
+    // The run of a job has no request id, and is assumed to precede every invoice of its time.
+    boolean isJobRun = transaction.getFiredTimer() != null;
+    List<Long> versions = isJobRun ? List.of(0L) : transaction.listUndoneRequestVersions();
     UndonePeriods stored =
         versions.isEmpty()
             ? null
@@ -41,7 +41,18 @@ public final class ResentUsage {
         billing = period;
       }
     }
-    return billing == null ? OptionalLong.empty() : OptionalLong.of(billing.getDifferenceMillis());
+    return billing == null || (isJobRun && !hasOutstandingSum(transaction, event.meter(), billing))
+        ? OptionalLong.empty()
+        : OptionalLong.of(billing.getDifferenceMillis());
+  }
+
+  /** Returns whether {@code period} has an undone quantity that is neither resent nor credited. */
+  private static boolean hasOutstandingSum(Transaction transaction, String meter, Period period) {
+    List<UsageSum> sums =
+        ReturnedUsage.decodeSums(transaction.get(EntryNames.RETURNED_USAGE_PREFIX + meter));
+    return sums.stream()
+        .filter(sum -> sum.latestMillis() == period.getDifferenceMillis())
+        .anyMatch(sum -> sum.quantity().signum() != 0);
   }
 
   /**
