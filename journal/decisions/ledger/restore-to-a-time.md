@@ -24,7 +24,7 @@ With 440 writes a second on a key with 10 million undone writes, the hold refuse
 
 Deleting the undone ids would rewrite up to 35 days of id pages. Instead, one reserved entry has the undone ranges of versions, and a lookup skips records in them. Only a lookup that has found its id reads the entry.
 The filter must be inside the lookup: after an event is sent again with corrected content, its original matches the undone record best, and would be applied as new.
-A restore sets the entry to its past value plus one range, so restoring to a version before an earlier restore makes those ids used again. Exports have the ranges, but omit the undone ids of events. `model/restore.pml` checks these rules.
+A restore sets the entry to its past value plus one range, so restoring to a version before an earlier restore makes those ids used again. Exports have the ranges and the undone ids. `model/restore.pml` checks these rules.
 
 A record still answers its own submission, and a [rejection is never undone](../../bugs/fixed/commit/rejected-debit-applies-after-restore.md). The simulator's `RestoreWorkload` and the acceptance test's `Restores` send all events again after restores under faults, and compare the totals.
 

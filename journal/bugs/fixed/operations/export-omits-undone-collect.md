@@ -4,6 +4,6 @@
 
 **Cause.** An export omitted all undone ids, although a restore keeps those of irreversible commands. No stored id names its command.
 
-**Fix.** From feature level 4, an export has the undone versions, and their ids other than those with a timestamp and no result, such as events. The imported key then answers like its source.
+**Fix.** From feature level 4, an export has the undone versions, and their ids, [including those of events](../ledger/export-omits-undone-events.md). The imported key then answers like its source.
 
 **Tests.** `RestoredRequestTest.exportsIdOfCollectionThatRestoreHasKept` and `appliesUndoneWriteThatIsResentAfterImport`.

@@ -12,6 +12,8 @@ import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Webhook;
 import io.orgledger.ledger.webhook.WebhookHandler;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -42,6 +44,9 @@ class RestoredRequestTest extends RestoreFixture {
           return CompletableFuture.completedStage(Empty.INSTANCE);
         }
       };
+
+  private final Instant startTime =
+      Instant.now().truncatedTo(ChronoUnit.HOURS).minus(3, ChronoUnit.HOURS);
 
   @Test
   void failsConditionOnLostVersion() throws Exception {
@@ -103,6 +108,55 @@ class RestoredRequestTest extends RestoreFixture {
 
     assertThat(target.requestJson("GET", "/v1/orgs/acme/entries/credit", "").path("value").asInt())
         .isEqualTo(10);
+  }
+
+  @Test
+  void billsEventOfKeptInvoiceOnceIfResentAfterImport() throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    sendEvent(source, "first", 1000, 0);
+    createUsageInvoice(source, 1);
+    sendEvent(source, "late", 500, 0);
+    sendEvent(source, "next", 30, 1);
+    createUsageInvoice(source, 2);
+    source.requestJson("POST", "/v1/orgs/acme/invoices/i2/pay", "pay", "");
+    expectJson(
+        0,
+        source.runCommand(
+            "restore", "--at-version=1", "--admin-token=" + ADMIN_TOKEN, "--json", "acme"));
+    // The export has this id twice: undone and saved.
+    sendEvent(source, "next", 30, 1);
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      sendEvent(target, "late", 500, 0);
+      sendEvent(target, "next", 30, 1);
+    }
+
+    assertThat(createUsageInvoice(target, 1).required("total").asInt()).isEqualTo(1000);
+    JsonNode usage = target.requestJson("GET", "/v1/orgs/acme/usage", "");
+    assertThat(usage.requiredAt("/meters/calls/total").asInt()).isEqualTo(1530);
+    assertThat(usage.requiredAt("/meters/calls/unbilled").asInt()).isZero();
+  }
+
+  private void sendEvent(TestDeployment deployment, String id, int quantity, int hour)
+      throws Exception {
+    deployment.requestJson(
+        "POST",
+        "/v1/events",
+        id,
+        "{'events':[{'org':'acme','id':'%s','meter':'calls','quantity':%d,'timestamp':'%s'}]}"
+            .formatted(id, quantity, startTime.plus(hour, ChronoUnit.HOURS)));
+  }
+
+  private JsonNode createUsageInvoice(TestDeployment deployment, int endHour) throws Exception {
+    return deployment.requestJson(
+        "POST",
+        "/v1/orgs/acme/invoices",
+        "create-" + endHour,
+        "{'id':'i%d','currency':'USD','usage':{'before':'%s','unit_prices':{'calls':1}}}"
+            .formatted(endHour, startTime.plus(endHour, ChronoUnit.HOURS)));
   }
 
   @Test

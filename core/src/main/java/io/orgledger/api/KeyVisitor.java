@@ -24,8 +24,9 @@ public interface KeyVisitor {
 
   /**
    * Receives the writes that restores have undone, if there are any. Returns whether {@link
-   * #onRequest} gets those of their ids that an {@linkplain Command#asIrreversible irreversible}
-   * command can have. An import of these needs {@link ImportTransaction#restoreUndoneVersions}.
+   * #onRequest} gets their ids, on which {@linkplain Command#asIrreversible irreversible} commands
+   * and {@link Transaction#listUndoneRequestVersions} depend. An import of these needs {@link
+   * ImportTransaction#restoreUndoneVersions}.
    */
   default boolean onUndoneVersions(UndoneVersions undone) {
     return false;

@@ -204,11 +204,8 @@ final class KeyScan {
         () -> batch.nextCursor().ifPresentOrElse(this::scanRequests, this::finish));
   }
 
-  /** No record names its command, but the many ids of events have a timestamp and no result. */
   private boolean isVisited(StoredRequest request) {
-    return request.rejected()
-        || !undone.containsVersion(request.version())
-        || (visitsUndoneIds && !(request.hasTimestamp() && request.result().isEmpty()));
+    return visitsUndoneIds || request.rejected() || !undone.containsVersion(request.version());
   }
 
   private void finish() {
