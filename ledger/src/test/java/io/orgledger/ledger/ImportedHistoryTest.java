@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.Empty;
 import io.orgledger.api.PastPoint;
+import io.orgledger.api.Replica;
+import io.orgledger.api.RequestId;
+import io.orgledger.api.Write;
 import io.orgledger.ledger.history.EventFilter;
 import io.orgledger.ledger.history.EventListing;
 import io.orgledger.ledger.history.PastStates;
 import io.orgledger.ledger.history.RecordedEvent;
 import io.orgledger.ledger.history.UsageWindows;
 import io.orgledger.ledger.history.WindowSize;
+import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.usage.Usage;
 import io.orgledger.ledger.usage.UsageEvent;
 import java.math.BigDecimal;
@@ -90,6 +94,24 @@ class ImportedHistoryTest extends PastReadFixture {
           .extracting(RecordedEvent::id)
           .containsExactly("e1");
     }
+  }
+
+  @Test
+  void listsEventsAfterImportThatFollowsRejection() {
+    Replica first = startReplica();
+    assertThat(submitWrite(Write.of(ORG, RequestId.random(), Invoices.VOID, "absent")).version())
+        .isOne();
+    cluster.stop(first);
+    importMeter(List.of());
+    startReplica();
+    saveEvent("e1", 5, day);
+    createInvoice("first", today);
+
+    var filter = new EventFilter(null, null, null);
+    EventListing.Page page =
+        EventListing.readPage(history, ORG, filter, "first", null, 100).join().requireValue();
+
+    assertThat(page.events()).extracting(RecordedEvent::id).containsExactly("e1");
   }
 
   @Test

@@ -34,6 +34,7 @@ public final class EventListing {
   private final List<RecordedEvent> events = new ArrayList<>();
   private BigDecimal quantity = BigDecimal.ZERO;
   private @Nullable Change lastChange;
+  private boolean hasVisitedAppliedWrite;
   private int scannedCount;
   private long characterCount;
 
@@ -124,7 +125,7 @@ public final class EventListing {
         .scanChanges(org, bounded, this::visitChange)
         .exceptionallyCompose(
             error ->
-                start == null && lastChange == null && checksQuantity() && isGap(error)
+                start == null && !hasVisitedAppliedWrite && checksQuantity() && isGap(error)
                     ? scanAfterGap(history, org, bounded, error)
                     : CompletableFuture.failedFuture(error))
         .thenApply(position -> finishPage(lastVersion));
@@ -142,13 +143,17 @@ public final class EventListing {
    */
   private CompletableFuture<KeyVersion> scanAfterGap(
       HistoryReader history, String org, ChangeRange range, Throwable gap) {
+    // Saved rejections can precede an import.
+    long rejectedVersion = lastChange == null ? 0 : lastChange.getVersion();
     long[] previousVersion = {0};
     return history
         .scanChanges(
             org,
-            ChangeRange.RETAINED
-                .withAfterTime(range.afterTime())
-                .withLastVersion(range.lastVersion()),
+            new ChangeRange(
+                rejectedVersion,
+                range.afterTime(),
+                range.lastVersion(),
+                /* skipsMissingStart= */ true),
             first -> {
               previousVersion[0] = first.getVersion() - 1;
               return false;
@@ -179,6 +184,7 @@ public final class EventListing {
 
   private boolean visitChange(Change change) {
     lastChange = change;
+    hasVisitedAppliedWrite |= change.findRejectionCode() == null;
     for (RecordedEvent recorded :
         invoice == null ? context.listEvents(change) : invoice.listEvents(change)) {
       if (filter.matchesEvent(recorded.event())) {
