@@ -8,6 +8,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
 - [Most steps of a clock still delay jobs (open)](open/clock-step-delays-jobs.md)
 - [Repeated usage is billed again if its order among the invoices is unknown (open)](open/resent-usage-without-version.md)
+- [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Replica;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.nio.file.Path;
@@ -86,6 +87,21 @@ class TransferExportTest {
 
       waitUntil(() -> getBalance(deployment, org).equals("7"));
       assertThat(getBalance(deployment, "payer")).isEqualTo("8");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the organizations after the refund")
+  void omitsAbsentReceiverFromListingAfterRefund() throws Exception {
+    try (var deployment = new TestDeployment(directory.resolve("source"))) {
+      startReplica(deployment);
+      putBalance(deployment, "payer", "10");
+      long number = sendTransfer(deployment, "misspelled", 1);
+      waitUntil(() -> getTransfer(deployment, number).path("status").asText().equals("refunded"));
+
+      assertThat(deployment.requestJson("GET", "/v1/orgs", "").findValuesAsText("org"))
+          .as("the organizations after the refund")
+          .containsExactly("payer");
     }
   }
 
