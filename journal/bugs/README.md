@@ -6,6 +6,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
+- [Hosts that are behind outvote a corrected store (open)](open/slow-hosts-outvote-corrected-store.md)
 - [Most steps of a clock still delay jobs (open)](open/clock-step-delays-jobs.md)
 - [Repeated usage is billed again if its order among the invoices is unknown (open)](open/resent-usage-without-version.md)
 - [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)

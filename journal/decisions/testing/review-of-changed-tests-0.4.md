@@ -116,17 +116,17 @@ Another model, which also wrote none of the changes, covered the table above, th
 ## Third review
 
 A third model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models, mutants, CI scripts and user docs from 39132580 to 20dbcaf1.
-No model search was run. The mutants whose edit or scenario had changed by f19795e8 were run, and are detected. One test file was deleted, `WrongStoreClockScenarioTest`; `ClockVoteScenarioTest` has its case, with a bound on both sides.
+No model search was run. The mutants whose edit or scenario had changed by f19795e8 were run, and are detected. One test file was deleted, `WrongStoreClockScenarioTest`; `ClockVoteScenarioTest` has its case, with a bound on both sides, and again as an expected failure.
 
 ### Made stricter, or an expected failure again
 
 | Test or promise | What was weaker | Now |
 | --- | --- | --- |
-| The clock guarantee | It gained "and no wrong time has a majority". [A sequence](../../bugs/fixed/time/hosts-outvote-corrected-store.md) that passes at 39132580 now fires a timer early while the store's clock is right | Restored for jobs. Stored times keep the condition |
+| The clock guarantee | It gained "and no wrong time has a majority". [A sequence](../../bugs/fixed/time/hosts-outvote-corrected-store.md) that passes at 39132580 fired a timer early while the store's clock was right | Restored for jobs. Stored times keep the condition |
 | `PartitionTest` (9c06a3b4) | The loss "of one second" lasted 990 ms, and its known issue was removed. With 1,000 ms a replica is sealed | 1,000 ms is an expected failure and a known issue. 990 ms is a case of its own |
 | `JobInvoiceTest`, two edits | The expected failure became a refusal at level 4, and the contract was removed, although level 3 has no such refusal | The original case is back at level 3, with a known issue |
 | `LivenessCheck` (861556cb) | A withdrawn replica passed. Its 25 s were checked only after the waits for jobs and erasures, and any other reason for being unready then passed too | Such a replica must become ready, and each poll of those waits checks the deadline. That is still 10 s more than before: a withdrawal lasts 20 s by design. [Seed 1552](../../bugs/open/seeds-that-fail.md) exceeds it |
-| `ClockStepTest` | The entry was enqueued after the step, and no longer before it | Both orders. The vote now sends the entry during the step |
+| `ClockStepTest` | The entry was enqueued after the step, and no longer before it | The case of 39132580 is back. An attempt during the step is an expected failure |
 
 ### Justified by a change of behavior, or as strict
 
@@ -142,7 +142,7 @@ No model search was run. The mutants whose edit or scenario had changed by f1979
 | `StoreAudit`, `EarlyEndAudit`, `SimulatedCluster`, `LedgerRun`, `Accounts`, `EntryModel` | The restorations of the second review. Each is stricter than at 39132580 |
 | `message.pml`, `closure.pml`, `loss.pml` | Each earlier step is still possible, and each assertion remains. The new guards apply only after new steps |
 | `StreamScenarioTest.sealsWithTombstonesOnlyAfterListing` | Under the same faults the seal now succeeds. The former assertions apply to a stream without reservations |
-| `TimeSourceTest`, `ClockStepScenarioTest`, `ServerClockTest` | An exact time replaces an interval, and a step of a day replaces one of 10 minutes. A delayed response gives no time, in place of the host's |
+| `ServerClockTest` | A delayed response gives no time, in place of the host's. The changes of `TimeSourceTest` and `ClockStepScenarioTest` [were undone](#fourth-review) |
 | Mutants | The edits follow the code, and the expected messages are the same. Two of rule 47 have a new scenario |
 | `ReceiptErasureTest` | Its receiver gets an entry, without which it would store no receipts |
 | The other erasure and standby tests | They lose their marks, and some also search compressed objects. `AzureDialectTest` expects a result in place of a failure for soft delete |
@@ -152,3 +152,22 @@ No model search was run. The mutants whose edit or scenario had changed by f1979
 
 The other promises that changed describe what was already so: the assumptions of an erasure's deadline, a delayed put, `events_rejected`, the reserved names, and gaps in invoice numbers after a loss.
 The late expiry of records from before a stop of the fleet is a known issue without a test.
+
+## Fourth review
+
+A fourth model, which wrote none of the changes, read each removed or changed line of the tests, checkers and mutants from 20dbcaf1 to 9858d283. It ran nothing. No protocol model changed, and the ledger's tests only gained cases.
+Most changes follow aced63d0, which removed part of the clock vote because it [ran jobs early](../../bugs/fixed/time/hosts-outvote-corrected-store.md).
+
+| Test or promise | Against 20dbcaf1 | Against 39132580 and 9454e765 |
+| --- | --- | --- |
+| `ClockStepScenarioTest` | Weaker: a step of 10 minutes in place of a day, and a sole replica's timer waits for the correction | The same file |
+| `TimeSourceTest` | Weaker: an interval in place of an exact time | Only further cases |
+| `ClockStepTest` | The case that enqueues during the step is gone | The original case, and a new expected failure |
+| `ClockVoteScenarioTest` | Weaker: seven passing cases became two expected failures of an [open bug](../../bugs/open/clock-step-delays-jobs.md). No case now steps the store back by 10 minutes, beside one or two replicas, or before a replacement of all, nor steps all hosts back | New. It has the workload of `WrongStoreClockScenarioTest`, with a stricter bound |
+| Mutants `drifting-hosts-outvote-the-store`, `unconfirmed-hosts-outvote-the-store` | The same edits, with hosts that are behind, since those ahead can no longer win. The former scenarios remain as tests | New |
+| `FailoverClassLoadingTest` | Weaker: the limit rose from 40 to 60 after a run had failed with 47. The forbidden classes are the same | The same limit |
+| `ErasedResultImportTest` | Its import has `--allow-unverified`, which format 1 now needs | The same assertions |
+| `LivenessCheck`, `PartitionTest`, `JobInvoiceTest` | Stricter: the restorations of the third review | As that review says |
+
+**One promise is weaker than at 39132580 because the behavior is.** A stored time can err by more than `--max-clock-skew` if [a majority of the clocks is behind](../../bugs/open/slow-hosts-outvote-corrected-store.md). That is now a known issue, without a test.
+The history's exception for damaged objects covers an erasure, as before, and now also the replacement of a manifest or catalog by its copy.
