@@ -259,6 +259,28 @@ class ClockVoteScenarioTest {
     assertThat(scenario.audit.getSavedDueMillis(KEY)).as("due time before the delay").isPositive();
   }
 
+  /** The correction has the same readings as a wrong step of the store. */
+  @Test
+  @ExpectedFailure(message = "stored due time")
+  void storesNoEarlyTimeOnceStoreClockReturnsFromJointStepBack() {
+    startReplicas(3);
+    scenario.world.advanceWallClocks(DAY.negated());
+    scenario.world.runFor(Duration.ofMinutes(2));
+    scenario.store.jumpClock(DAY);
+    scenario.world.runFor(Duration.ofSeconds(10));
+    long correctMillis = scenario.world.getWallMillis() + DAY.toMillis();
+
+    scenario.cluster.submitWrite(
+        replicas.get(0),
+        scenario.cluster.createWrite(KEY, Action.Kind.SET_TIMER, 0, (int) DELAY.toMillis(), false),
+        Scenario.TIMEOUT);
+    scenario.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.audit.getSavedDueMillis(KEY))
+        .as("stored due time")
+        .matches(millis -> millis == 0 || millis >= correctMillis, "absent or after the write");
+  }
+
   private void startReplicas(int replicaCount) {
     for (String name : List.of("a", "b", "c", "d").subList(0, replicaCount)) {
       replicas.add(scenario.startReplica(name));
