@@ -158,6 +158,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After a restore, the invoice of its period omitted a new job's run](fixed/ledger/new-job-run-leaves-its-period.md)
 - [After a restore and an import, a resent event was billed again](fixed/ledger/export-omits-undone-events.md)
 - [A rejection before an import hid the first invoice's events](fixed/ledger/rejection-before-import-hides-events.md)
+- [An import kept an undone record of an id in place of its live one](fixed/ledger/import-merges-undone-ids.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)

@@ -140,6 +140,35 @@ class RestoredRequestTest extends RestoreFixture {
     assertThat(usage.requiredAt("/meters/calls/unbilled").asInt()).isZero();
   }
 
+  @Test
+  void countsRetryOnceAfterImportIfOnlyItsResendIsUndone() throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    sendEvent(source, "first", 1000, 0);
+    sendEvent(source, "retried", 500, 0);
+    restoreSource(1);
+    sendEvent(source, "retried", 500, 0);
+    restoreSource(2);
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    sendEvent(target, "retried", 500, 0);
+
+    JsonNode usage = target.requestJson("GET", "/v1/orgs/acme/usage", "");
+    assertThat(usage.requiredAt("/meters/calls/total").asInt()).isEqualTo(1500);
+  }
+
+  private void restoreSource(int version) throws Exception {
+    expectJson(
+        0,
+        source.runCommand(
+            "restore",
+            "--at-version=" + version,
+            "--admin-token=" + ADMIN_TOKEN,
+            "--json",
+            "acme"));
+  }
+
   private void sendEvent(TestDeployment deployment, String id, int quantity, int hour)
       throws Exception {
     deployment.requestJson(

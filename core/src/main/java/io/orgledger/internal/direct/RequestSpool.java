@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.internal.execution.ImportedState;
 import io.orgledger.internal.page.StoredRequest;
 import java.io.IOException;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ final class RequestSpool implements ImportedState.SortedRequests {
   private final List<Chunk> chunks = new ArrayList<>();
   private @Nullable FileChannel file;
   private int resultBytes;
+  private UndoneVersions undone = UndoneVersions.NONE;
 
   /** Sorted records in a mapped range of the temporary file. */
   private record Chunk(ByteBuffer records, int count) {}
@@ -54,6 +58,11 @@ final class RequestSpool implements ImportedState.SortedRequests {
             "cannot write request ids to a file in java.io.tmpdir: " + e, e);
       }
     }
+  }
+
+  @Override
+  public void setUndoneVersions(UndoneVersions undone) {
+    this.undone = undone;
   }
 
   long getHeapBytes() {
@@ -134,9 +143,12 @@ final class RequestSpool implements ImportedState.SortedRequests {
     }
   }
 
-  private static final class MergingIterator implements Iterator<StoredRequest> {
+  private final class MergingIterator implements Iterator<StoredRequest> {
     private final PriorityQueue<Cursor> cursors =
         new PriorityQueue<>(Comparator.comparing(Cursor::request, ID_ORDER));
+
+    /** The remaining records of the current id, by version. */
+    private final NavigableMap<Long, StoredRequest> selected = new TreeMap<>();
 
     void addInput(Iterator<StoredRequest> input) {
       if (input.hasNext()) {
@@ -146,17 +158,31 @@ final class RequestSpool implements ImportedState.SortedRequests {
 
     @Override
     public boolean hasNext() {
-      return !cursors.isEmpty();
+      return !selected.isEmpty() || !cursors.isEmpty();
     }
 
     @Override
     public StoredRequest next() {
-      StoredRequest latest = removeFirst();
-      while (hasNext() && ID_ORDER.compare(latest, cursors.element().request()) == 0) {
-        StoredRequest repeated = removeFirst();
-        latest = repeated.version() > latest.version() ? repeated : latest;
+      if (selected.isEmpty()) {
+        selectRecordsOfNextId();
       }
-      return latest;
+      return selected.pollFirstEntry().getValue();
+    }
+
+    private void selectRecordsOfNextId() {
+      StoredRequest first = cursors.element().request();
+      StoredRequest latest = null;
+      while (!cursors.isEmpty() && ID_ORDER.compare(first, cursors.element().request()) == 0) {
+        StoredRequest request = removeFirst();
+        if (!request.rejected() && undone.containsVersion(request.version())) {
+          selected.put(request.version(), request);
+        } else if (latest == null || request.version() > latest.version()) {
+          latest = request;
+        }
+      }
+      if (latest != null) {
+        selected.put(latest.version(), latest);
+      }
     }
 
     private StoredRequest removeFirst() {

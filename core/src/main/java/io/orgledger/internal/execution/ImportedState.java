@@ -102,10 +102,13 @@ public final class ImportedState extends StateTransaction implements ImportTrans
 
   /**
    * Request ids by ascending timestamp. An id can be saved again after its window: of those with
-   * the same timestamp, it returns only the latest write, which is the one that a retry must match.
+   * the same timestamp, it returns only the latest write, which is the one that a retry must match,
+   * and beside it all writes that restores have undone.
    */
   public interface SortedRequests extends Iterable<StoredRequest> {
     void add(StoredRequest request);
+
+    void setUndoneVersions(UndoneVersions undone);
   }
 
   /** Creates an image on top of a vacant key, whose version must grow and whose rejections stay. */
@@ -336,6 +339,8 @@ public final class ImportedState extends StateTransaction implements ImportTrans
       ranges = UndoneRanges.appendRange(ranges, range.afterVersion(), range.lastVersion());
     }
     overlay.set(StoredNames.UNDONE_VERSIONS, ranges);
+    requests.setUndoneVersions(undone);
+    oldRequests.setUndoneVersions(undone);
   }
 
   /** Validates the content and ends the transaction. */
