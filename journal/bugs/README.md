@@ -4,6 +4,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
+- [A later rejection hides a write that a restore has brought back (open)](open/rejection-hides-restored-write.md)
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
 - [Hosts that are behind outvote a corrected store (open)](open/slow-hosts-outvote-corrected-store.md)

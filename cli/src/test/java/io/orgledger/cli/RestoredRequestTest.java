@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Replica;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Webhook;
@@ -156,6 +157,25 @@ class RestoredRequestTest extends RestoreFixture {
 
     JsonNode usage = target.requestJson("GET", "/v1/orgs/acme/usage", "");
     assertThat(usage.requiredAt("/meters/calls/total").asInt()).isEqualTo(1500);
+  }
+
+  @Test
+  @ExpectedFailure(message = "error code of the retry")
+  void answersRetryOfAppliedDebitWhoseResendWasRejected() throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    String body = "{'operations':[{'type':'add','name':'credit','amount':%d,'min':0}]}";
+    source.requestJson("POST", TRANSACTIONS_PATH, "first", body.formatted(10));
+    source.requestJson("POST", TRANSACTIONS_PATH, "second", body.formatted(90));
+    source.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-70));
+    restoreSource(1);
+    JsonNode rejection =
+        source.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-70));
+    assertThat(rejection.path("code").asText()).isEqualTo("condition_failed");
+    restoreSource(3);
+
+    JsonNode answer = source.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-70));
+
+    assertThat(answer.path("code").asText()).as("error code of the retry").isEmpty();
   }
 
   private void restoreSource(int version) throws Exception {
