@@ -77,3 +77,12 @@ Times in ms.
 The attempts took 330 core-hours, the measured run 205, and those with 1,000 replicas 55. Even in memory, two emulators stalled for 10 to 30 s during the first write to every key, which then took 140 s.
 
 **Wrong guess:** that a probe of 15 s finds the machines with stolen time. It showed at most 1% for the 48 emulators, and under load a quarter of them lost 15 to 45%. Probably a wake-up waits for the host far more than a busy loop does.
+
+## The confirming runs
+
+### Questions, written before them
+
+| Question | Why one machine cannot answer it | Smallest fleet |
+| --- | --- | --- |
+| 5. Do 1,000 replicas start with [the fixes](../bugs/fixed/membership/thousand-replicas-do-not-start.md) that only the simulator has seen? | 1,000 JVMs do not fit | The 110 machines on which the start failed, for minutes |
+| 6. What are the answers to questions 2 and 3 after this release's changes for handoffs, takeovers and slow replicas? | As above | 400 replicas, once, with the same keys, load and seed |
