@@ -86,3 +86,21 @@ The attempts took 330 core-hours, the measured run 205, and those with 1,000 rep
 | --- | --- | --- |
 | 5. Do 1,000 replicas start with [the fixes](../bugs/fixed/membership/thousand-replicas-do-not-start.md) that only the simulator has seen? | 1,000 JVMs do not fit | The 110 machines on which the start failed, for minutes |
 | 6. What are the answers to questions 2 and 3 after this release's changes for handoffs, takeovers and slow replicas? | As above | 400 replicas, once, with the same keys, load and seed |
+
+### 1,000 replicas, at 5693a55b
+
+`fleet.sh run 53 steady` had ten replicas on each of 100 four-core machines, eight emulators, starts spread over 55 s, and 2,000 HTTP writes a second to 20,000 small keys. It took 42 core-hours.
+The script's limit for late machines ended its wait before most replicas were ready, so the first write to every key overlapped the starts.
+
+| Figure | Measured |
+| --- | --- |
+| Replicas that became ready; that exited | 1,000; 0 |
+| The last first join, after the first start | 79 s |
+| Start to ready: median; 90%; longest | 46; 66; 122 s. That omits 14 replicas whose wait the script ended after 60 s, so its result is `failed` |
+| Rejoins after a seal or a withdrawal | 554, of which 9 came after the first 123 s |
+| Failed writes; wrong totals | 0 of 50,186; 0 of 20,000 |
+| Write p50; p99 in the 25 s that began 129 s after the first start | 75; 344 ms, falling to about 250 |
+| Connections of the first shard: during the starts; afterwards | About 5,200; 2,200. Its limit is 20,000 |
+| Membership bytes per replica and second | 30,223 |
+
+**Answer 5: they start, but not quietly.** Each replica had under 0.4 of a core, and 1,726 stalls of a protocol thread were logged. Replicas sealed each other or withdrew, and 562 changes of weight followed. One sample shortly before the measured period found over a tenth of them unready.

@@ -214,3 +214,5 @@ The median cost is 6% higher, and 10% more keys moved within the period. The sta
 | The same, slowest 1% | 123 | 1 | 4 | **60** | 5 | 1 | 4 | 49 | 0 |
 
 Half, 90% and all of the starts took 3.0, 3.8 and 3.8 s, and of the drains 8.5, 13.3 and 13.4 s. On one machine, the handoff p99 is now within 5 ms of that of keys that do not move, and both wait for the store.
+
+At 5693a55b, three more alternating runs had a handoff p99 of 86, 89 and 88 ms, against 101, 91 and 93 for 0.3.0. The cost was $0.335, $0.333 and $0.342, against $0.325, $0.336 and $0.336. The host withheld 33 core-seconds in the first run of 0.3.0, and at most 11 in the others.

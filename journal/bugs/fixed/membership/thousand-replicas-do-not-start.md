@@ -44,6 +44,6 @@ The causes of the peer keys' GETs are inferred, since the simulator has none: th
 - Each join lists the members and the peer keys once, about 0.5 MB at 1,000 replicas. That is 10 MB/s at 20 starts a second.
 - Each replica polls `challenge` once a second, and sends about two probe requests a second to a shard that stays slow.
 - The 16 maintainers of the history list all of `changes/` every 5 s.
-- **No run on separate machines has confirmed these fixes.**
+- [On the same kind of machines](../../../measurements/separate-machines-0.4.md#1000-replicas-at-5693a55b), all 1,000 now start, with 554 rejoins in the first minutes.
 
 **Tests.** `FirstShardLoadScenarioTest`, `LatestTimeListingTest`, `BucketTest.continuesAShortListing` and `PeerKeysTest.passesOnAKeyThatItHasHadToRead`.

@@ -71,6 +71,18 @@ class DocumentationTest {
                         .map(link -> new Reference(page, link, resolvesLink(page, link)))));
   }
 
+  /** A merge can keep both versions of an edited row, which then begin with the same text. */
+  @Test
+  void listsEachChangeOnce() throws IOException {
+    int prefixLength = 60;
+    assertThat(
+            Files.readAllLines(ROOT.resolve("CHANGELOG.md")).stream()
+                .filter(line -> line.startsWith("| ") && line.length() > prefixLength)
+                .map(row -> row.substring(0, prefixLength)))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void resolvesDocumentsThatSourceFilesName() {
     assertResolved(
