@@ -7,8 +7,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A later rejection hides a write that a restore has brought back (open)](open/rejection-hides-restored-write.md)
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
-- [Hosts that are behind outvote a corrected store (open)](open/slow-hosts-outvote-corrected-store.md)
-- [Most steps of a clock still delay jobs (open)](open/clock-step-delays-jobs.md)
+- [A step of a clock delays jobs (open)](open/clock-step-delays-jobs.md)
 - [Repeated usage is billed again if its order among the invoices is unknown (open)](open/resent-usage-without-version.md)
 - [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
@@ -597,6 +596,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A starting replica trusted the wrong clock](fixed/time/wrong-clock-at-startup.md)
 - [One holder's wrong clock had final effects](fixed/time/wrong-holder-clock.md)
 - [The clock vote took a correction for a wrong step, and ran jobs early](fixed/time/hosts-outvote-corrected-store.md)
+- [Hosts that were behind outvoted a corrected store](fixed/time/slow-hosts-outvote-corrected-store.md)
 - [A peer without a steady time voted for a jump](fixed/time/unsteady-peer-votes-for-jump.md)
 - [A wrong store clock stopped all jobs and invoices](fixed/time/wrong-store-clock-stops-jobs.md)
 - [A skewed clock failed all store requests](fixed/time/skewed-clock-fails-signatures.md)

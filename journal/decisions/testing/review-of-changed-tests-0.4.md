@@ -169,5 +169,5 @@ Most changes follow aced63d0, which removed part of the clock vote because it [r
 | `ErasedResultImportTest` | Its import has `--allow-unverified`, which format 1 now needs | The same assertions |
 | `LivenessCheck`, `PartitionTest`, `JobInvoiceTest` | Stricter: the restorations of the third review | As that review says |
 
-**One promise is weaker than at 39132580 because the behavior is.** A stored time can err by more than `--max-clock-skew` if [a majority of the clocks is behind](../../bugs/open/slow-hosts-outvote-corrected-store.md). That is now a known issue, without a test.
+**One promise is weaker than at 39132580 because the behavior is.** A stored time can err by more than `--max-clock-skew` if [a majority of the clocks is behind](../../bugs/fixed/time/slow-hosts-outvote-corrected-store.md). That has since been fixed, and the promise is that of 0.3.0 again.
 The history's exception for damaged objects covers an erasure, as before, and now also the replacement of a manifest or catalog by its copy.

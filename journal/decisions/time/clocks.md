@@ -48,22 +48,21 @@ a pause looks like a jump of both local clocks. For a minute after a jump, a tim
 
 ### The vote
 
-The interval alone [stopped all jobs beside a wrong store](../../bugs/fixed/time/wrong-store-clock-stops-jobs.md). `ClockVote` narrows it to one time if a majority of the clocks has that time, and it is the earlier one.
+The interval alone [stopped all jobs beside a wrong store](../../bugs/fixed/time/wrong-store-clock-stops-jobs.md). `ClockVote` first narrowed it to the time of a majority. That [ran jobs early](../../bugs/fixed/time/hosts-outvote-corrected-store.md) if the time was the later one,
+and [stored early times](../../bugs/fixed/time/slow-hosts-outvote-corrected-store.md) if it was the earlier one: a wrong step has the same readings as a correction. The vote now only widens the interval, when the host and the store agree and the peers object.
 
 A time is *steady* if the store has confirmed it within 2.5 s, and only monotonic time has been added since. Each ack has its sender's host time while that is steady, and whether it disputes the store.
 The votes are the host, the store, the replica's own steady time, and the peers that have answered within 3 s.
 
 | Fault | Result |
 | --- | --- |
-| Hosts step, or the store steps back | The interval applies. The steady time first won here, which [ran jobs early after a correction](../../bugs/fixed/time/hosts-outvote-corrected-store.md) |
-| The store steps ahead | The host wins with one peer. Its monotonic clock has no vote here, since a suspension of the machine stops both |
-| A replica joins beside a store that is ahead | Its host wins if the peers confirm it, and is then steady. So the time survives deploys |
-| A host and the store jump together | The steady time wins with two peers, and with one the jobs wait. A replica that starts in the jump needs one peer more for each |
+| Hosts step, or the store steps | The interval between the host and the store applies |
+| A host and the store jump together | If half of the votes object, the interval extends to the steady time. A replica that starts in the jump needs one peer more |
 | The store drifts, or is wrong when all replicas start | No time is steady, so the interval applies |
 
 | Option | Verdict |
 | --- | --- |
-| A plain majority of the hosts' clocks | Hosts share a machine or a time server. The mutants `unconfirmed-hosts-outvote-the-store` and `drifting-hosts-outvote-the-store` each accept a wrong time. The last row above has the same readings as those, so no vote can resolve it |
+| A plain majority of the hosts' clocks | Hosts share a machine or a time server. The mutant `unconfirmed-hosts-object-to-the-store` stops a replica whose clocks are right |
 | Acks carry the skew, which no delay falsifies | On paper: a peer that has not seen the store's step yet would confirm the wrong store |
 | Any peer can object to a host and a store that agree | On paper: acks that wait in an overloaded replica look like slow clocks. Only a peer that itself disputes the store, or that has the replica's steady time, objects |
 
@@ -72,7 +71,7 @@ A clock is now precise only while it is steady.
 
 `ServerClock` also returned the host's own time for a slow response that did not contradict it. That made a host that was 8 s ahead steady, after which it outvoted the store. Such a response now gives no date.
 
-**Cost.** An ack has 7 to 9 more bytes. If most replicas are on one machine that is suspended, and whose clock is then not corrected, they outvote the store: jobs are late and stored times early by the suspension, where they stopped beyond 15 minutes.
+**Cost.** An ack has 7 to 9 more bytes. A host that is corrected together with the store refuses timed writes until most peers are corrected too.
 
 ### Keys move to precise clocks
 
@@ -99,7 +98,7 @@ three clocks and expire by the earliest. Nothing else reads that object now, and
 
 ## Cost
 
-- Without a majority, jobs are late and stored times early by a clock's lag, and beyond the bound the replica refuses.
+- Jobs are late and stored times early by a clock's lag, and beyond the bound the replica refuses.
 - Near 5 s of skew, the jitter of the date moves the time between the two clocks. A hysteresis would be one more state; nothing depends on a monotonic time.
 - If most clocks are wrong by the same amount, [timers follow them](../../bugs/open/brief-clock-jump-runs-jobs.md).
 

@@ -7,6 +7,6 @@ With a smaller skew, stored times were early. If a replica and the store jumped 
 
 **Cause.** `TimeSource` compared only two clocks.
 
-**Fix.** [A vote](../../../decisions/time/clocks.md#the-vote) of the host, the store, the monotonic clock and the peers. That entry has the cost and the cases without a majority. It remains only for a store that steps ahead: [the others are open](../../open/clock-step-delays-jobs.md).
+**Fix.** [A vote](../../../decisions/time/clocks.md#the-vote) of the host, the store, the monotonic clock and the peers. That entry has the cost and the cases without a majority. It remains only against early jobs in a joint jump: [the stop is open again](../../open/clock-step-delays-jobs.md).
 
 **Tests.** `ClockVoteScenarioTest`.

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Decides between the host's clock, the store's and the peers' by a majority.
+ * Widens the interval between the host's clock and the store's if the peers object to both.
  *
- * <p>Hosts can share an error, so their number alone proves nothing. A time must therefore be
- * <em>steady</em> to win against the store: the store has once confirmed it, and only monotonic
- * time has been added since. The replica's own steady time is a further vote against a jump.
+ * <p>A wrong step and the correction of a shared error have the same readings. No majority
+ * therefore removes the host's or the store's time from the interval.
  *
- * <p>A wrong step and the correction of a shared error have the same readings. The earliest time is
- * therefore never after a disputed clock of the host or the store, whatever the majority.
+ * <p>Hosts can share an error, so only a <em>steady</em> time is added: the store has once
+ * confirmed it, and only monotonic time has passed since. The replica's own steady time is a
+ * further vote against a jump.
  *
  * <p>All times are offsets: epoch milliseconds minus the monotonic time. See
  * journal/decisions/time/clocks.md.
@@ -33,12 +33,12 @@ final class ClockVote {
     this.peerClocks = peerClocks;
   }
 
-  /** Sets {@link #getEarliestMillis} and {@link #getLatestMillis}, which a majority makes equal. */
+  /** Sets {@link #getEarliestMillis} and {@link #getLatestMillis}. */
   void decideTime(long hostMillis, long storeMillis) {
     if (Math.abs(storeMillis - hostMillis) <= TOLERANCE_MILLIS) {
       decideWithAgreement(hostMillis, storeMillis);
     } else {
-      decideWithSkew(hostMillis, storeMillis);
+      setInterval(hostMillis, storeMillis);
     }
   }
 
@@ -79,10 +79,11 @@ final class ClockVote {
       return false;
     }
     int voteCount = peers.size() + (hasJumped ? 3 : 2);
-    int disputeCount = countDisputes(peers, rivalMillis) + (hasJumped ? 1 : 0);
     // A peer that does not dispute the store yet may be about to jump too, so it only delays.
     int objectionCount =
-        hasJumped ? countPeers(peers, peer -> isNear(peer, rivalMillis)) + 1 : disputeCount;
+        hasJumped
+            ? countPeers(peers, peer -> isNear(peer, rivalMillis)) + 1
+            : countDisputes(peers, rivalMillis);
     // A peer that disputes the store does not support its time, even without a steady one.
     objectionCount += countPeers(peers, peer -> !peer.isSteady() && peer.disputesStore());
     if (2 * objectionCount < voteCount) {
@@ -91,21 +92,8 @@ final class ClockVote {
     if (!hasJumped) {
       discardSteadyTime();
     }
-    boolean hasMajority = 2 * disputeCount > voteCount && rivalMillis < hostMillis;
-    setInterval(rivalMillis, hasMajority ? rivalMillis : hostMillis);
+    setInterval(rivalMillis, hostMillis);
     return true;
-  }
-
-  private void decideWithSkew(long hostMillis, long storeMillis) {
-    List<Reading> peers = peerClocks.getReadings();
-    // The monotonic clock has no vote: the suspension of a machine stops it with the wall clock.
-    boolean hasMajority = countDisputes(peers, hostMillis) > countOpponents(peers, hostMillis);
-    if (hasMajority && hostMillis < storeMillis) {
-      steadyMillis = isSteady(hostMillis) ? steadyMillis : hostMillis;
-      setInterval(hostMillis, hostMillis);
-    } else {
-      setInterval(hostMillis, storeMillis);
-    }
   }
 
   private static long findMedianDispute(List<Reading> peers, long defaultMillis) {
@@ -120,10 +108,6 @@ final class ClockVote {
 
   private static int countDisputes(List<Reading> peers, long offsetMillis) {
     return countPeers(peers, peer -> peer.disputesStore() && isNear(peer, offsetMillis));
-  }
-
-  private static int countOpponents(List<Reading> peers, long offsetMillis) {
-    return countPeers(peers, peer -> peer.isSteady() && !isNear(peer, offsetMillis));
   }
 
   private static int countPeers(List<Reading> peers, Predicate<Reading> filter) {

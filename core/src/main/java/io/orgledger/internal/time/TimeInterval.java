@@ -2,7 +2,7 @@ package io.orgledger.internal.time;
 
 /**
  * A reading of the {@link TimeSource}, in epoch milliseconds. It contains the true time, within
- * {@link TimeSource#TOLERANCE_MILLIS}, unless most clocks are wrong.
+ * {@link TimeSource#TOLERANCE_MILLIS}, if either clock is right.
  *
  * @param earliestMillis the time of commands, and the latest due time of a timer that may fire
  * @param latestMillis the start of a relative timer's delay, and the end of an outbox entry's age

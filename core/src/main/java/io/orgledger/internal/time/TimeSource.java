@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replica has two clocks: its host's wall clock, and the store's {@code Date} header. Either
  * clock may be wrong. Clocks that agree within {@link #TOLERANCE_MILLIS} give the host's time,
- * which is more precise. After a step, a {@link ClockVote} decides. Without a majority the time is
- * the {@link TimeInterval} between the clocks, and each use takes the end at which an error is
+ * which is more precise, unless a {@link ClockVote} objects to both. Otherwise the time is the
+ * {@link TimeInterval} between the clocks, and each use takes the end at which an error is
  * harmless.
  *
  * <p>While the store sends no date, its last date advances with the monotonic clock. See
@@ -119,15 +119,14 @@ public final class TimeSource {
     long widthMillis = latestMillis - earliestMillis;
     boolean isBounded = monotonicMillis >= gapEndMillis && widthMillis <= maxSkewMillis;
     if (isBounded) {
-      recordBoundedOffset(
-          widthMillis == 0 ? vote.getEarliestMillis() : hostOffsetMillis, monotonicMillis);
+      recordBoundedOffset(hostOffsetMillis, monotonicMillis);
     }
     return new TimeInterval(earliestMillis, latestMillis, isBounded);
   }
 
   /**
-   * Returns the host's epoch milliseconds if the store or a majority has confirmed that clock since
-   * its last step, and otherwise 0.
+   * Returns the host's epoch milliseconds if the store has confirmed that clock since its last
+   * step, and otherwise 0.
    */
   public long getSteadyHostMillis() {
     readTime();

@@ -10,28 +10,50 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timer of one minute, while the clock of the store or those of several hosts are wrong. */
 class ClockVoteScenarioTest {
   private static final Duration DELAY = Duration.ofMinutes(1);
   private static final Duration DAY = Duration.ofDays(1);
+  private static final Duration BOUNDED_SKEW = Duration.ofMinutes(10);
 
   private final Scenario scenario = new Scenario(ClusterSettings.DEFAULT);
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private long dueMillis;
 
-  @ParameterizedTest
-  @CsvSource({"2, 60", "3, 60", "4, 57600"})
-  void firesTimerOnTimeWhileOnlyStoreClockIsWrong(int replicaCount, int offsetMinutes) {
-    startReplicasWithTimer(replicaCount);
+  /** A store that steps ahead has the same readings as one that is corrected. */
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeWhileOnlyStoreClockIsWrong() {
+    startReplicasWithTimer(3);
 
-    scenario.store.jumpClock(Duration.ofMinutes(offsetMinutes));
+    scenario.store.jumpClock(Duration.ofHours(1));
 
     assertTimerFiresOnTime();
     setTimer();
     assertTimerFiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void firesTimerOnTimeWhileStoreClockIsAheadWithinMaxSkew(int replicaCount) {
+    startReplicasWithTimer(replicaCount);
+
+    scenario.store.jumpClock(BOUNDED_SKEW);
+
+    assertTimerFiresOnTime();
+  }
+
+  @Test
+  void firesTimerOnceStoreClockReturnsFromStepAhead() {
+    startReplicasWithTimer(3);
+    scenario.store.jumpClock(DAY);
+    assertTimerWaitsFor(DELAY.multipliedBy(2));
+
+    scenario.store.jumpClock(DAY.negated());
+
+    scenario.waitUntil(() -> scenario.audit.getSavedDueMillis(KEY) == 0);
   }
 
   /** A store that steps back has the same readings as one that is corrected. */
@@ -97,26 +119,28 @@ class ClockVoteScenarioTest {
   }
 
   @Test
-  void firesTimerOfEachEngineWhileStoreClockIsAhead() {
+  void firesNoTimerOfAnyEngineEarlyInJointJump() {
     scenario.cluster.setEngineCountSampler(() -> 2);
-    startReplicas(2);
-    scenario.store.jumpClock(DAY);
-    scenario.world.runFor(Duration.ofSeconds(2));
-
-    List<String> keys = Scenario.findKeys("a", "b").limit(16).toList();
+    startReplicas(3);
+    List<String> keys = Scenario.findKeys("a", "b", "c").limit(16).toList();
     for (String key : keys) {
       scenario.saveWrite(
           replicas.get(0),
-          scenario.cluster.createWrite(key, Action.Kind.SET_TIMER, 0, 1_000, false));
+          scenario.cluster.createWrite(key, Action.Kind.SET_TIMER, 0, 60_000, false));
     }
 
+    jumpClocksOfHolderAndStore(BOUNDED_SKEW);
+    scenario.world.runFor(DELAY.dividedBy(2));
+
+    assertThat(keys).allMatch(key -> scenario.audit.getSavedDueMillis(key) > 0);
+    scenario.world.runFor(DELAY.dividedBy(2));
     scenario.waitUntil(() -> keys.stream().allMatch(k -> scenario.audit.getSavedDueMillis(k) == 0));
   }
 
   @Test
   void firesTimerOnTimeAfterAllReplicasAreReplacedWhileStoreClockIsWrong() {
     startReplicasWithTimer(2);
-    scenario.store.jumpClock(Duration.ofHours(1));
+    scenario.store.jumpClock(BOUNDED_SKEW);
 
     for (int index = 0; index < 2; index++) {
       scenario.startReplica("new-" + index);
@@ -174,6 +198,20 @@ class ClockVoteScenarioTest {
   }
 
   @Test
+  void firesTimerOnTimeWhileClocksOfAllPeersDriftBehind() {
+    startReplicas(4);
+
+    for (int second = 0; second < 1_000; second++) {
+      replicas.subList(1, 4).forEach(peer -> peer.getProcess().jumpClock(Duration.ofSeconds(-1)));
+      scenario.world.runFor(Duration.ofSeconds(1));
+    }
+
+    scenario.world.runFor(Duration.ofSeconds(5));
+    setTimer();
+    assertTimerFiresOnTime();
+  }
+
+  @Test
   void trustsNoHostClocksThatAllStartBehind() {
     startReplicasWithTimer(1);
     replicas.get(0).getProcess().crash();
@@ -197,19 +235,31 @@ class ClockVoteScenarioTest {
     assertTimerFiresOnTime();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void firesTimerOnTimeWhileClocksOfHolderAndStoreAreAhead(int replicaCount) {
-    startReplicasWithTimer(replicaCount);
+  /** The jump has the same readings as a correction of both clocks. */
+  @Test
+  @ExpectedFailure(message = "due time after the delay")
+  void firesTimerOnTimeWhileClocksOfHolderAndStoreAreAhead() {
+    startReplicasWithTimer(4);
 
     jumpClocksOfHolderAndStore(DAY);
 
     assertTimerFiresOnTime();
   }
 
-  @Test
-  void holdsTimerWhileVoteOnJointJumpIsTied() {
-    startReplicasWithTimer(2);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void firesTimerOnTimeInJointJumpWithinMaxSkew(int replicaCount) {
+    startReplicasWithTimer(replicaCount);
+
+    jumpClocksOfHolderAndStore(BOUNDED_SKEW);
+
+    assertTimerFiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void holdsTimerDuringJointJump(int replicaCount) {
+    startReplicasWithTimer(replicaCount);
 
     jumpClocksOfHolderAndStore(DAY);
     scenario.world.runFor(DELAY.dividedBy(2));
@@ -222,10 +272,10 @@ class ClockVoteScenarioTest {
   void firesTimerOnTimeAtReplicaThatStartsDuringJointJump() {
     startReplicasWithTimer(4);
     replicas.get(0).getProcess().crash();
-    scenario.store.jumpClock(DAY);
+    scenario.store.jumpClock(BOUNDED_SKEW);
 
     SimulatedReplica restarted = scenario.cluster.startReplica("a", "a2");
-    restarted.getProcess().jumpClock(DAY);
+    restarted.getProcess().jumpClock(BOUNDED_SKEW);
     scenario.world.waitUntil(() -> restarted.holdsKey(KEY), DELAY.dividedBy(2));
 
     assertTimerFiresOnTime();
@@ -261,12 +311,20 @@ class ClockVoteScenarioTest {
 
   /** The correction has the same readings as a wrong step of the store. */
   @Test
-  @ExpectedFailure(message = "stored due time")
   void storesNoEarlyTimeOnceStoreClockReturnsFromJointStepBack() {
+    assertNoEarlyTimeAfterCorrection(() -> scenario.store.jumpClock(DAY));
+  }
+
+  @Test
+  void storesNoEarlyTimeOnceClocksOfHolderAndStoreReturnFromJointStepBack() {
+    assertNoEarlyTimeAfterCorrection(() -> jumpClocksOfHolderAndStore(DAY));
+  }
+
+  private void assertNoEarlyTimeAfterCorrection(Runnable correction) {
     startReplicas(3);
     scenario.world.advanceWallClocks(DAY.negated());
     scenario.world.runFor(Duration.ofMinutes(2));
-    scenario.store.jumpClock(DAY);
+    correction.run();
     scenario.world.runFor(Duration.ofSeconds(10));
     long correctMillis = scenario.world.getWallMillis() + DAY.toMillis();
 
