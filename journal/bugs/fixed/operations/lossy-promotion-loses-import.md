@@ -8,6 +8,9 @@ Found by a developer, a model, by reading.
 
 **Rejected.** Holding the cut back deadlocks, since a copy waits for the cut. Failing without `replicate` would stop imports while ordinary writes continue.
 
-**Left.** After that warning, the standby's cut can pass the import before the copy. `StoreWriter` does not wait.
+**Second fix.** That wait left out `StoreWriter`, and an import that ended with the warning. A shipment now lists the requests before it advances the cut, and stores the first 100 in the progress.
+`promote --primary-lost` compares those with the heads, and stores the uncopied ones as missing. A longer listing needs `--allow-incomplete` too. A flag alone was rejected, since it stays set for a while after the last copy.
 
-**Test.** `StandbyCommandsTest.endsAnImportOnlyOnceTheStandbyHasItsCopy`
+**Cost.** The lag grows by one or two listings of the primary, which the partitions share. For 1.5 s after the last copy of a large import, a promotion still needs the flag.
+
+**Test.** `StandbyCommandsTest.endsAnImportOnlyOnceTheStandbyHasItsCopy`, `UncopiedImportScenarioTest`

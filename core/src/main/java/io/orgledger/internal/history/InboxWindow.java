@@ -1,18 +1,17 @@
 package io.orgledger.internal.history;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.base.Scheduler;
-import io.orgledger.internal.proto.ChangeFile;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.proto.ChangeRun;
 import io.orgledger.internal.proto.StandbyProgress;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.StoreClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +82,9 @@ public final class InboxWindow {
         List<String> inboxNames,
         Runnable onIntact) {
       StoredManifest absent = StoredManifest.ofAbsent(partition);
+      ArchiveTask inboxTask = task.createSourceTask(inboxStore);
       absent.reload(
-          task.createSourceTask(inboxStore),
+          inboxTask,
           inbox -> {
             inbox.checkEndTime(INBOX_DESCRIPTION, progress.getInboxEndTime());
             String rollback = inbox.findRollback(inboxNames);
@@ -92,57 +92,64 @@ public final class InboxWindow {
               throw new CorruptObjectException(
                   HistoryNames.getManifestName(partition) + " of " + INBOX_DESCRIPTION, rollback);
             }
-            absent.reload(
-                task,
-                archive -> {
-                  archive.checkEndTime(ARCHIVE_DESCRIPTION, progress.getAppliedTime());
-                  task.finish();
-                  onIntact.run();
-                });
+            checkFirstFiles(
+                inboxTask,
+                inbox,
+                inboxNames,
+                progress.getShippedTime(),
+                () ->
+                    absent.reload(
+                        task,
+                        archive -> {
+                          archive.checkEndTime(ARCHIVE_DESCRIPTION, progress.getAppliedTime());
+                          task.finish();
+                          onIntact.run();
+                        }));
           });
     }
 
-    /** Fails if a file of the standby's archive is absent. The content is left to fsck. */
-    public void checkArchiveFiles(
-        int partition, Runnable onIntact, Consumer<CopyFailure> onFailure) {
-      ArchiveTask task = CopyFailure.createTask(scheduler, store, memory, onFailure);
-      StoredManifest.ofAbsent(partition)
-          .reload(
-              task,
-              archive ->
-                  task.<ChangeRun, List<ChangeFile>>mapAll(
-                      archive.manifest().getRunsList(),
-                      (run, onRead) -> archive.readFiles(task, run, onRead::accept),
-                      files ->
-                          task.store.listAll(
-                              HistoryNames.getPartitionPrefix(partition),
-                              listedNames -> {
-                                Set<String> absentNames = new TreeSet<>();
-                                files.stream()
-                                    .flatMap(List::stream)
-                                    .forEach(
-                                        file ->
-                                            absentNames.add(archive.getObjectName(file.getName())));
-                                listedNames.forEach(absentNames::remove);
-                                if (absentNames.isEmpty()) {
-                                  task.finish();
-                                  onIntact.run();
-                                } else {
-                                  // A replicator deletes a file only after it has replaced the
-                                  // manifest.
-                                  archive.reload(
-                                      task,
-                                      current ->
-                                          task.fail(
-                                              /* isStale= */ !Objects.equals(
-                                                  current.etag(), archive.etag()),
-                                              "object "
-                                                  + absentNames.iterator().next()
-                                                  + " of "
-                                                  + ARCHIVE_DESCRIPTION
-                                                  + ": absent"));
-                                }
-                              })));
+    /**
+     * Fails if the manifest is absent although a file has a record up to {@code shippedTime}. The
+     * file of an interrupted upload has only later ones.
+     */
+    private static void checkFirstFiles(
+        ArchiveTask task,
+        StoredManifest inbox,
+        List<String> inboxNames,
+        long shippedTime,
+        Runnable onIntact) {
+      String prefix = inbox.getObjectName(HistoryNames.getGenerationPrefix(1));
+      task.<String, Boolean>mapAll(
+          inboxNames.stream()
+              .filter(name -> inbox.etag() == null && name.startsWith(prefix))
+              .toList(),
+          /* maxConcurrency= */ 1,
+          (name, onChecked) ->
+              task.readContent(
+                  GetRequest.of(name),
+                  body -> {
+                    if (readFirstTime(name, body) <= shippedTime) {
+                      throw new CorruptObjectException(
+                          HistoryNames.getManifestName(inbox.partition())
+                              + " of "
+                              + INBOX_DESCRIPTION,
+                          "deleted, since " + name + " has a shipped record");
+                    }
+                    onChecked.accept(true);
+                  }),
+          unused -> onIntact.run());
+    }
+
+    private static long readFirstTime(String name, ByteString file) {
+      try {
+        return PackedChanges.getTime(ChangeBlocks.decodeFirstBlock(name, file), 0);
+      } catch (CorruptObjectException catalogWithoutBlocks) {
+        return Long.MAX_VALUE;
+      }
+    }
+
+    public ArchiveScan createArchiveScan(int partition, long pageBytes) {
+      return new ArchiveScan(partition, scheduler, store, memory, pageBytes);
     }
 
     /**

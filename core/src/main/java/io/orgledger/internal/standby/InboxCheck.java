@@ -23,27 +23,22 @@ final class InboxCheck {
         onIntact);
   }
 
-  /** Ends the run of this process if the archive of one of its partitions lacks a file. */
-  void checkArchiveFiles(Runnable onIntact) {
+  /** Reads the archives of this process's partitions, and ends its run if one is damaged. */
+  void checkArchives(Runnable onIntact) {
+    long cutTime = Progress.getCutTime(replication.getProgress());
     ConcurrentTasks.runAll(
         replication.scheduler,
         replication.settings.partitions(),
         InboxApplier.PARTITION_CONCURRENCY,
-        this::checkArchiveFiles,
+        (partition, onDone) ->
+            InboxApplier.createReader(replication)
+                .createArchiveScan(partition, replication.settings.getPageBytes())
+                .readRecords(
+                    cutTime,
+                    onDone,
+                    damage ->
+                        replication.failOnHistory("cannot read the standby's history: " + damage)),
         onIntact);
-  }
-
-  private void checkArchiveFiles(int partition, Runnable onIntact) {
-    InboxApplier.createReader(replication)
-        .checkArchiveFiles(
-            partition,
-            onIntact,
-            failure ->
-                replication.handleFailure(
-                    "read partition " + partition + " of the standby's history",
-                    /* time= */ 0,
-                    failure,
-                    () -> checkArchiveFiles(partition, onIntact)));
   }
 
   /** Checks that the inbox and the archive of {@code partition} are as far as its progress. */

@@ -96,7 +96,7 @@ final class KeyComparison {
         });
   }
 
-  private static long decodeVersion(String key, Found head) {
+  static long decodeVersion(String key, Found head) {
     try {
       return StoredHead.decode(key, head).getBaseVersion();
     } catch (CorruptObjectException replacedByCopy) {

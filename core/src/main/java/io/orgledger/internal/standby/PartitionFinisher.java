@@ -2,10 +2,14 @@ package io.orgledger.internal.standby;
 
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.history.InboxWriter;
+import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.ObjectStore.Found;
+import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.Standbys;
 import io.orgledger.internal.store.StoreClient;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -20,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionFinisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFinisher.class);
+  private static final int HEAD_CONCURRENCY = 8;
 
   private final Replication replication;
   private final boolean allowsIncomplete;
@@ -63,8 +68,10 @@ final class PartitionFinisher {
       new StandbyKeyCheck(replication).findDamagedKeys(found -> copyKeys(found, close));
     } else if (copiesKeys && damagedKeys != null) {
       copyKeys(damagedKeys, close);
-    } else if (!Progress.isLossless(replication.getProgress()) || partitions.isEmpty()) {
+    } else if (partitions.isEmpty()) {
       applyInboxes(close);
+    } else if (!Progress.isLossless(replication.getProgress())) {
+      checkUnnamedImports(() -> applyInboxes(() -> storeUncopiedImports(close)));
     } else if (allowsIncomplete) {
       replication.updateProgress(
           progress -> progress.toBuilder().setMayLackImports(true).build(),
@@ -74,6 +81,48 @@ final class PartitionFinisher {
           "the primary was fenced, but its keys have not been compared with the standby's: repeat"
               + " the command without --primary-lost once it is back, or add --allow-incomplete");
     }
+  }
+
+  private void checkUnnamedImports(Runnable onAllowed) {
+    if (!replication.getProgress().getPendingImports().getIsTruncated()) {
+      onAllowed.run();
+    } else if (allowsIncomplete) {
+      replication.updateProgress(
+          progress -> progress.toBuilder().setMayLackImports(true).build(), onAllowed);
+    } else {
+      replication.fail(
+          "the standby was still copying an import of over %d keys from before the cut: add --allow-incomplete, and repeat that import afterwards"
+              .formatted(replication.getProgress().getPendingImports().getRequestsCount()));
+    }
+  }
+
+  /** Stores the pending imports that the heads lack as missing (safety rule 54). */
+  private void storeUncopiedImports(Runnable onStored) {
+    List<CopyRequest> requests =
+        replication.getProgress().getPendingImports().getRequestsList().stream()
+            .filter(request -> replication.settings.containsKey(request.getKey()))
+            .map(request -> new CopyRequest(request.getKey(), request.getVersion()))
+            .toList();
+    List<CopyRequest> uncopied = new ArrayList<>();
+    StoreClient standby = replication.createStandbyClient();
+    ConcurrentTasks.runAll(
+        replication.scheduler,
+        requests,
+        HEAD_CONCURRENCY,
+        (request, onRead) ->
+            standby.get(
+                GetRequest.of(ObjectNames.getHeadName(request.key())),
+                result -> {
+                  long version =
+                      result instanceof Found head
+                          ? KeyComparison.decodeVersion(request.key(), head)
+                          : 0;
+                  if (version < request.version()) {
+                    uncopied.add(request);
+                  }
+                  onRead.run();
+                }),
+        () -> copies.copyKeys(uncopied, missing -> onStored.run()));
   }
 
   private void copyKeys(Set<String> damagedKeys, Runnable onCopied) {

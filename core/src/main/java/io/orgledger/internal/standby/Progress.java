@@ -104,6 +104,14 @@ public final class Progress {
                     .setInboxEndTime(Math.max(next.getInboxEndTime(), position.inboxEndTime())));
   }
 
+  /** Keeps the listing of the latest time, and has no effect on a frozen cut (safety rule 54). */
+  static StandbyProgress recordPendingImports(
+      StandbyProgress progress, StandbyProgress.PendingImports imports) {
+    return isFrozen(progress) || imports.getTime() < progress.getPendingImports().getTime()
+        ? progress
+        : progress.toBuilder().setPendingImports(imports).build();
+  }
+
   static StandbyProgress recordApplication(
       StandbyProgress progress,
       int partition,

@@ -194,21 +194,27 @@ public final class Promotion {
               logIds ->
                   updateOrigin(
                       origin -> origin.setIsPrimaryFenced(true),
-                      () -> shipLastRecords(primary, logs, logIds)));
+                      () -> shipLastRecords(logs, logIds)));
         });
   }
 
-  private void shipLastRecords(ClusterRecord primary, PrimaryLogs logs, List<Long> logIds) {
+  private void shipLastRecords(PrimaryLogs logs, List<Long> logIds) {
     if (Progress.isFrozen(replication.getProgress())) {
       freezeCut(Phase.PHASE_FROZEN_LOSSLESS, /* latestTime= */ 0);
       return;
     }
     var settings = new SettingsCopier(replication);
+    // An accepted zonal loss may have raised the epoch while the seals waited (safety rule 63).
     LongConsumer freeze =
         latestTime ->
-            settings.copySettings(
-                primary,
-                () -> settings.copyClock(() -> freezeCut(Phase.PHASE_FROZEN_LOSSLESS, latestTime)));
+            replication.updatePrimaryCluster(
+                UnaryOperator.identity(),
+                primary ->
+                    settings.copySettings(
+                        primary,
+                        () ->
+                            settings.copyClock(
+                                () -> freezeCut(Phase.PHASE_FROZEN_LOSSLESS, latestTime))));
     if (losses.discardsHistory()) {
       readLatestTime(freeze);
       return;

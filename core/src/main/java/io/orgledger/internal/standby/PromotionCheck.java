@@ -2,11 +2,14 @@ package io.orgledger.internal.standby;
 
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.history.ArchiveListing;
+import io.orgledger.internal.proto.StandbyOrigin.Role;
+import io.orgledger.internal.proto.StandbyProgress.Partition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,10 @@ final class PromotionCheck {
 
   /** Passes on the keys that are damaged in the standby, which the promotion copies again. */
   void runChecks(Consumer<Set<String>> onPassed) {
+    markChecked(/* isChecked= */ false, () -> checkStandby(onPassed));
+  }
+
+  private void checkStandby(Consumer<Set<String>> onPassed) {
     new StandbyKeyCheck(replication)
         .findDamagedKeys(
             replacedKeys -> {
@@ -44,10 +51,39 @@ final class PromotionCheck {
 
   private void checkHistory(Runnable next) {
     if (losses.discardsHistory()) {
-      next.run();
+      markChecked(/* isChecked= */ true, () -> waitForPartitions(next));
     } else {
-      new InboxCheck(replication).checkArchiveFiles(() -> checkMembers(next));
+      new InboxCheck(replication)
+          .checkArchives(
+              () ->
+                  markChecked(
+                      /* isChecked= */ true, () -> waitForPartitions(() -> checkMembers(next))));
     }
+  }
+
+  private void markChecked(boolean isChecked, Runnable onMarked) {
+    replication.updateProgress(
+        progress ->
+            Progress.changePartitions(
+                progress,
+                replication.settings.partitions(),
+                partition -> partition.setIsChecked(isChecked)),
+        onMarked);
+  }
+
+  /** Another process may still read its partitions, or have found damage in them. */
+  private void waitForPartitions(Runnable onChecked) {
+    if (replication.getProgress().getPartitionsList().stream().allMatch(Partition::getIsChecked)
+        || replication.getStandbyCluster().getOrigin().getRole() != Role.ROLE_FOLLOWING) {
+      onChecked.run();
+      return;
+    }
+    replication.scheduler.schedule(
+        replication.settings.getPollIntervalNanos(),
+        () ->
+            replication.updateStandbyCluster(
+                UnaryOperator.identity(),
+                () -> replication.reloadProgress(() -> waitForPartitions(onChecked))));
   }
 
   private void checkMembers(Runnable next) {

@@ -13,16 +13,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** Copies the closed records of some partitions to the inbox, and so advances the cut. */
 final class Shipper {
   private final Replication replication;
   private final StoreClient primary;
+  private final PendingImports pendingImports;
   private final Map<Integer, InboxWriter> writers = new TreeMap<>();
   private final Set<Integer> runningPartitions = new HashSet<>();
 
   Shipper(Replication replication, List<Integer> partitions) {
     this.replication = replication;
+    pendingImports = new PendingImports(replication);
     primary =
         replication.wrapPrimary(
             store ->
@@ -135,8 +138,9 @@ final class Shipper {
             listing,
             progress,
             position ->
-                replication.updateProgress(
-                    current -> Progress.recordShipment(current, partition, position),
+                saveShipment(
+                    partition,
+                    position,
                     () -> {
                       if (position.hasMore()
                           && position.shippedTime() < maxTime
@@ -153,5 +157,24 @@ final class Shipper {
                     progress.getShippedTime(),
                     failure,
                     onTransientFailure));
+  }
+
+  private void saveShipment(int partition, InboxWriter.Position position, Runnable onSaved) {
+    UnaryOperator<StandbyProgress> shipment =
+        current -> Progress.recordShipment(current, partition, position);
+    StandbyProgress.PendingImports known = replication.getProgress().getPendingImports();
+    // A truncated listing makes a promotion fail, so it is repeated while the cut stands still.
+    if (position.shippedTime() <= known.getTime() && !known.getIsTruncated()) {
+      replication.updateProgress(shipment, onSaved);
+      return;
+    }
+    long time = Math.max(position.shippedTime(), known.getTime());
+    pendingImports.listImports(
+        imports ->
+            replication.updateProgress(
+                current ->
+                    Progress.recordPendingImports(
+                        shipment.apply(current), imports.toBuilder().setTime(time).build()),
+                onSaved));
   }
 }

@@ -62,6 +62,27 @@ class StandbyLossScenarioTest {
     assertThat(attempt.failures()).as(PROMOTION_FAILURES).isNotEmpty();
   }
 
+  @Test
+  void refusesDeletedFirstInboxManifestOfStandbyOfRelease030() throws CorruptObjectException {
+    String manifestName =
+        StandbyNames.PREFIX + HistoryNames.getManifestName(HistoryNames.getPartition(KEY));
+    SimulatedProcess replicator =
+        scenario.startReplicator(/* applyInterval= */ Duration.ofHours(1)).process();
+    replicator.crash();
+    world.runFor(Duration.ofSeconds(1));
+    removeInboxEndTimes();
+    Map<String, Found> objects = scenario.standby.getObjects();
+    assertThat(objects.remove(manifestName)).isNotNull();
+    assertThat(objects.keySet())
+        .filteredOn(name -> name.startsWith(StandbyNames.PREFIX + ObjectNames.HISTORY_PREFIX))
+        .singleElement()
+        .asString()
+        .matches("standby/history/./1/.*");
+
+    assertThat(scenario.expectFailure(/* hasPrimary= */ false, PromotionLosses.NONE))
+        .contains("has a shipped record");
+  }
+
   /** Release 0.3.0 detaches a standby by removing its registration, and marks nothing in it. */
   @Test
   @ExpectedFailure(message = PROMOTION_FAILURES)

@@ -104,7 +104,7 @@ final class StandbyScenario {
             openPrimary(process),
             standby.createClient(process),
             STANDBY_LINK,
-            createSettings(applyInterval),
+            createSettings(ReplicationSettings.ALL_PARTITIONS, applyInterval),
             new Metrics(),
             /* onFrozen= */ () -> {},
             Assertions::fail);
@@ -114,6 +114,10 @@ final class StandbyScenario {
   }
 
   Attempt startPromotion(boolean hasPrimary, PromotionLosses losses) {
+    return startPromotion(hasPrimary, losses, ReplicationSettings.ALL_PARTITIONS);
+  }
+
+  Attempt startPromotion(boolean hasPrimary, PromotionLosses losses, List<Integer> partitions) {
     SimulatedProcess process = startProcess();
     var attempt = new Attempt(process, new ArrayList<>(), new ArrayList<>());
     var promotion =
@@ -122,7 +126,7 @@ final class StandbyScenario {
             hasPrimary ? openPrimary(process) : null,
             standby.createClient(process),
             STANDBY_LINK,
-            createSettings(Duration.ZERO),
+            createSettings(partitions, Duration.ZERO),
             losses,
             attempt.reports()::add,
             attempt.failures()::add);
@@ -207,10 +211,10 @@ final class StandbyScenario {
     return world.startProcess("standby-process-" + processCount++);
   }
 
-  private ReplicationSettings createSettings(Duration applyInterval) {
+  private ReplicationSettings createSettings(List<Integer> partitions, Duration applyInterval) {
     EngineSettings engine = primary.cluster.getSettings().engine();
     return new ReplicationSettings(
-        ReplicationSettings.ALL_PARTITIONS,
+        partitions,
         applyInterval.toNanos(),
         /* heapBytes= */ 64 << 20,
         // A default that is shorter than the primary's retention.

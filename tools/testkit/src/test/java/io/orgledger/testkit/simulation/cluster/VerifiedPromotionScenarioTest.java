@@ -10,6 +10,7 @@ import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.log.LogTrim;
+import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Interval;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.standby.PrimaryProbe;
@@ -19,6 +20,8 @@ import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevelStore;
+import io.orgledger.internal.store.LossEpoch;
+import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.StoreClient;
@@ -91,6 +94,32 @@ class VerifiedPromotionScenarioTest {
     assertThat(primary.store.getObjects()).containsKey(memberName);
     assertThat(report.origin().getIsLossy()).isFalse();
     assertThat(scenario.readStandbyVersion(KEY)).isEqualTo(primary.audit.getSavedVersion(KEY));
+  }
+
+  @Test
+  void copiesLossEpochThatIsRaisedDuringSeals() throws CorruptObjectException {
+    saveUnshippedWrites();
+    long epochMillis = 1_000_000;
+    String rootName = ObjectNames.getRootName(scenario.holder.getLogId());
+    primary.runAtRequest(
+        request -> request.isPut(rootName) && request.clientAddress().startsWith("standby-"),
+        0,
+        () -> {
+          ClusterRecord.Builder record = scenario.getPrimaryRecord().toBuilder();
+          LossEpoch.raiseEpoch(record, epochMillis, /* mayHaveDelivered= */ false);
+          scenario.replacePrimaryObject(
+              ObjectNames.CLUSTER, FeatureLevelStore.encodeRecord(record.build()));
+        });
+
+    scenario.expectPromotion(/* hasPrimary= */ true, PromotionLosses.NONE);
+
+    ByteString body = scenario.standby.getObjects().get(ObjectNames.CLUSTER).body();
+    assertThat(
+            ObjectFormat.CLUSTER
+                .decode(ObjectNames.CLUSTER, body, ClusterRecord.parser())
+                .getLossyRestoreMillis())
+        .as("rule 63: the epoch of the promoted cluster")
+        .isEqualTo(epochMillis);
   }
 
   @Test
