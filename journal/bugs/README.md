@@ -484,6 +484,9 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: state
 
 - [A read of a key's records returned an empty page](fixed/state/read-returns-empty-page.md)
+- [The sweeps missed a promoted standby's inbox, and some unsaved large records](fixed/state/sweep-misses-inbox-and-unsaved-record.md)
+- [A change record of over 1 MB whose puts failed stopped all erasures (A28)](fixed/state/failing-large-record-stops-closed-time.md)
+- [Each step of an ingest read large sections again](fixed/state/ingest-rereads-large-sections.md)
 - [The inputs in two kinds of records outlasted an erasure](fixed/state/record-inputs-outlast-erasure.md)
 - [A scan of the retained changes omitted those before a gap](fixed/state/scan-omits-records-before-gap.md)
 - [Readers of large changes refused each other](fixed/state/readers-of-large-changes-refuse-each-other.md)
@@ -523,6 +526,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: store
 
 - [MinIO without a proxy was accepted on loopback, and as a zonal bucket](fixed/store/minio-on-loopback.md)
+- [An erasure completed although another shard kept versions](fixed/store/versioning-in-another-shard.md)
 - [A stalled shard got a connection for every attempt](fixed/store/stalled-shard-gets-connection-storm.md)
 - [Deletions that could not succeed were retried forever](fixed/store/deletes-retried-forever.md)
 - [A large put that had landed was repeated without bound](fixed/store/early-rejection-of-large-put.md)

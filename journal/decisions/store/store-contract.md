@@ -28,7 +28,7 @@ Listing `logs/` for late runs would take one request for every 1,000 objects of 
 ## Limits
 
 - The header shows only that no proxy replaced it. A proxy that cancels puts, and replaces it, is not detected.
-- Versioning that begins between an erasure's purges and its last deletion of pages, or that no running replica has seen, is not detected.
+- Versioning that has ended before an erasure's [last probes](../../bugs/fixed/store/versioning-in-another-shard.md), and that no running replica has seen, is not detected.
 - Content is in the bucket from a late put until the next sweep. The last sweeps are [stored](../../bugs/open/duplicated-upload-after-erasure.md#the-bound), so they survive any stop.
 - Each retirement costs two more listings, and for a stream's writer also the reads of its tombstones and of the members' roots.
 

@@ -19,6 +19,6 @@ and the records of the key's later writes wait in a queue of their own. No run w
 **Cost.** The spill's placeholder put no longer overlaps the record's upload, so a large write takes one more round trip. Each copies the key's small logged items and ids.
 
 **The closed time.** The log cannot close the time of the waiting write, and all erasures wait for that. So after 10 s of failed puts, a record of up to 1 MB is logged whole in place of its reference, and its write is saved.
-A larger one [still stops the closed time](../../open/stalled-log-blocks-erasures.md).
+A larger one [ends the log](failing-large-record-stops-closed-time.md).
 
 **Tests.** `LargeRecordIsolationScenarioTest`, `BlockedErasureScenarioTest.completesWhileLargeRecordPutsOfAnotherKeyFail`, and the mutants of rule 45.

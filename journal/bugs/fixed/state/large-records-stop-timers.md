@@ -8,6 +8,6 @@ Found by an independent tester, a model, on real processes, after the fix for [o
 
 **Fix.** The exact check applies to every write, and a refused firing runs again, as after other refusals. Such an update is rarely large: a timer's first failure moves its input to an entry of its own.
 
-**Left.** While the limit is reached, other keys' large writes get 503, and a firing with a large record delays the later ones of its key. The closed time [still stops](../../open/stalled-log-blocks-erasures.md).
+**Left.** While the limit is reached, other keys' large writes get 503, and a firing with a large record delays the later ones of its key. [The log then ends](failing-large-record-stops-closed-time.md).
 
 **Tests.** `LargeRecordIsolationScenarioTest.firesTimerWhileRecordsOfTwoOtherKeysExceedLimit` and `delaysLargeRecordOfFailedTimerWhileLimitIsExceeded`.

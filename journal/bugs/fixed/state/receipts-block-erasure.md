@@ -12,4 +12,4 @@ Found by an independent tester, a model, on real processes of 0.3.0.
 | A bound on all receipts of a key | Senders that never return keep their receipts, so at the bound every other sender would be limited to one message at a time, for good |
 | Senders release their receipts | One more message for each burst of transfers, and no help for stored data |
 
-**Test.** `ReceiptErasureTest`
+**Tests.** `ReceiptErasureTest`. `ReceiptLimitTest` has the expected failure above 48 MiB.

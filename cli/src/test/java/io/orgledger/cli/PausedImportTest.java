@@ -9,6 +9,7 @@ import io.orgledger.api.ImportTransaction;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreWriter;
 import io.orgledger.api.StoreWriter.ImportStatus;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.harness.ZstdFrames;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
@@ -26,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,10 +46,32 @@ class PausedImportTest {
   private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
   private final List<String> acceptedPageNames = new CopyOnWriteArrayList<>();
 
+  /** Leaves the bucket as a kill of the paused import after its page puts does. */
+  private volatile boolean dropsDeletions;
+
   /** With 50 entries, all pages are in flight at the pause. */
   @ParameterizedTest
   @CsvSource({"50,true", "500,true", "50,false", "500,false"})
   void leavesNoErasedContent(int entryCount, boolean enforcesIfMatch) throws Exception {
+    runImports(entryCount, enforcesIfMatch);
+
+    assertThat(listObjectsWithMarker()).isEmpty();
+    if (enforcesIfMatch) {
+      assertThat(acceptedPageNames).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "objects with erased content")
+  void leavesNoErasedContentIfImportDeletesNothing() throws Exception {
+    dropsDeletions = true;
+
+    runImports(50, /* enforcesIfMatch= */ false);
+
+    assertThat(listObjectsWithMarker()).as("objects with erased content").isEmpty();
+  }
+
+  private void runImports(int entryCount, boolean enforcesIfMatch) throws Exception {
     deployment = new TestDeployment(directory);
     Consumer<ImportTransaction> content =
         transaction -> {
@@ -77,10 +101,6 @@ class PausedImportTest {
 
       assertThat(firstStatus.get()).isEqualTo(ImportStatus.ALREADY_IMPORTED);
     }
-    assertThat(listObjectsWithMarker()).isEmpty();
-    if (enforcesIfMatch) {
-      assertThat(acceptedPageNames).isEmpty();
-    }
   }
 
   private List<String> listObjectsWithMarker() {
@@ -102,6 +122,12 @@ class PausedImportTest {
       super(Bucket.openReadOnly(loop, deployment.getLocation(), new Metrics()).getStore());
       this.loop = loop;
       this.enforcesIfMatch = enforcesIfMatch;
+    }
+
+    @Override
+    public void delete(List<String> names, Consumer<DeleteResult> callback) {
+      delegate.delete(
+          dropsDeletions ? List.of(ObjectNames.PAGE_PREFIX + "00000000-absent") : names, callback);
     }
 
     @Override

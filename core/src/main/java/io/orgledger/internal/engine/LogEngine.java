@@ -491,6 +491,11 @@ public final class LogEngine {
     }
 
     @Override
+    public void onRecordFailure(String cause) {
+      listener.onLogFailed(cause);
+    }
+
+    @Override
     public void onRootCorrupt(String reason) {
       listener.onFatalError(reason);
     }

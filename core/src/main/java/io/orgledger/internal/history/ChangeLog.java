@@ -18,6 +18,7 @@ import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Root;
+import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.state.KeyState;
 import io.orgledger.internal.store.Compression;
@@ -80,6 +81,8 @@ public final class ChangeLog {
   /**
    * {@code scheduler} and {@code store} must end with the log. {@code intervalConfirmation} also
    * waits until the regional bucket has the saved writes (safety rule 64).
+   *
+   * @param onRecordFailure gets the reason for which the log must end
    */
   public ChangeLog(
       long logId,
@@ -91,7 +94,8 @@ public final class ChangeLog {
       Uploader.LogConfirmation intervalConfirmation,
       MemoryBudget budget,
       Lifetime lifetime,
-      Metrics metrics) {
+      Metrics metrics,
+      Consumer<String> onRecordFailure) {
     this.scheduler = scheduler;
     this.settings = settings;
     this.store = store;
@@ -121,7 +125,9 @@ public final class ChangeLog {
             new PooledReservation(account),
             maxPendingBytes,
             this::logRecord,
-            this::getPendingBytes);
+            this::getPendingBytes,
+            intervals::hasRecentObject,
+            onRecordFailure);
     recordCount = metrics.getCounter("history_records_total");
     metrics.setGauge(
         "history_unarchived_bytes", () -> getPendingBytes() + largeRecords.getHeapBytes());
@@ -188,6 +194,11 @@ public final class ChangeLog {
   /** Returns whether no head may save a write, which a standby would not get (safety rule 53). */
   public boolean hasStandby() {
     return cluster.get().getStandbysCount() > 0;
+  }
+
+  /** Returns whether the cluster was a standby, whose inbox its promotion has closed. */
+  public boolean isPromoted() {
+    return cluster.get().getOrigin().getRole() == StandbyOrigin.Role.ROLE_PROMOTED;
   }
 
   private List<Long> listAcknowledgedStandbys() {

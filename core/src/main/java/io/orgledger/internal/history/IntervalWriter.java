@@ -60,6 +60,7 @@ final class IntervalWriter {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final long maxFlushBytes;
   private long nextFlushNanos;
+  private long lastObjectNanos;
   private long lastChunkNumber;
   private long archivedTime;
   private long archivableBytes;
@@ -98,6 +99,7 @@ final class IntervalWriter {
                 (long) MAX_FLUSH_FACTOR * settings.flushBytes(),
                 maxPendingBytes / PENDING_LIMIT_DIVISOR));
     nextFlushNanos = scheduler.getNanos();
+    lastObjectNanos = nextFlushNanos;
     objectCount = metrics.getCounter("history_interval_objects_total");
   }
 
@@ -127,6 +129,11 @@ final class IntervalWriter {
     waiters.add(new Waiter(lastChunkNumber, callback));
     runWaiters();
     flushIfDue();
+  }
+
+  /** Returns whether the store has accepted an interval object within the last two intervals. */
+  boolean hasRecentObject() {
+    return scheduler.getNanos() - lastObjectNanos <= 2 * settings.intervalNanos();
   }
 
   void fillRoot(Root.Builder root) {
@@ -233,6 +240,7 @@ final class IntervalWriter {
 
   private void finishUpload(long endTime) {
     objectCount.increment();
+    lastObjectNanos = scheduler.getNanos();
     archivedTime = endTime;
     isUploading = false;
     chunks.stream()

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.base.Scheduler;
+import io.orgledger.internal.base.Text;
 import io.orgledger.internal.base.WireBuffer;
 import io.orgledger.internal.proto.ChangeRecord;
 import io.orgledger.internal.state.LoggedWrites;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * 45), so no other key waits for that object.
  *
  * <p>The log cannot close the time of such a write, and all erasures wait for that. So a record
- * whose puts keep failing is logged whole, unless it is too large for a root and for the readers.
+ * whose puts keep failing is logged whole. If it is too large for a root and for the readers, the
+ * log ends, since nothing else discards an applied write.
  */
 final class LargeRecordWriter {
   /** The record, and at most as much for its compression. */
@@ -39,6 +42,9 @@ final class LargeRecordWriter {
   private static final int MIN_ATTEMPT_COUNT = 4;
   private static final long POLL_NANOS = SECONDS.toNanos(1);
 
+  /** An erasure can wait for two such records in turn, and must complete within 2 minutes. */
+  private static final int MAX_BLOCKING_POLL_COUNT = 40;
+
   private final Scheduler scheduler;
   private final Uploader uploader;
   private final PooledReservation memory;
@@ -48,6 +54,10 @@ final class LargeRecordWriter {
   /** Returns the heap of the records in {@link #log} that are not archived. */
   private final LongSupplier loggedBytes;
 
+  /** Returns false during an outage of the store, which the end of the log would not shorten. */
+  private final BooleanSupplier storesIntervals;
+
+  private final Consumer<String> onFailure;
   private final Map<LoggedRound, WriteQueue> queuesByRound = new LinkedHashMap<>();
 
   /** The heap of the small records in all queues. */
@@ -70,6 +80,9 @@ final class LargeRecordWriter {
 
     long uploadStartNanos;
     int attemptCount;
+
+    /** The polls at which this write was the first of its queue, and the store was available. */
+    int blockingPollCount;
 
     final long heapBytes;
     final boolean isLarge;
@@ -110,7 +123,11 @@ final class LargeRecordWriter {
       PooledReservation memory,
       long limitBytes,
       RecordLog log,
-      LongSupplier loggedBytes) {
+      LongSupplier loggedBytes,
+      BooleanSupplier storesIntervals,
+      Consumer<String> onFailure) {
+    this.storesIntervals = storesIntervals;
+    this.onFailure = onFailure;
     this.scheduler = scheduler;
     this.uploader = uploader;
     this.memory = memory;
@@ -209,7 +226,24 @@ final class LargeRecordWriter {
             isPolling = false;
             new LinkedHashMap<>(queuesByRound).forEach(this::logFailingRecords);
             schedulePoll();
+            reportBlockingRecord();
           });
+    }
+  }
+
+  private void reportBlockingRecord() {
+    if (!storesIntervals.getAsBoolean()) {
+      return;
+    }
+    for (Map.Entry<LoggedRound, WriteQueue> entry : queuesByRound.entrySet()) {
+      WaitingWrite write = entry.getValue().writes.element();
+      if (++write.blockingPollCount >= MAX_BLOCKING_POLL_COUNT
+          && write.attemptCount >= MIN_ATTEMPT_COUNT) {
+        onFailure.accept(
+            "the puts of a large change record of key \"%s\" keep failing, which stops erasures, the change feed and standbys"
+                .formatted(Text.escapeForLog(new String(entry.getKey().getKeyBytes(), UTF_8))));
+        return;
+      }
     }
   }
 

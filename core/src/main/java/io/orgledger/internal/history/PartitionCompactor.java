@@ -38,7 +38,11 @@ final class PartitionCompactor {
       long ingestMillis,
       Consumer<Boolean> callback) {
     long afterTime = update.next.getEndTime();
-    var range = new PartitionTail.Range(afterTime, Long.MAX_VALUE, settings.stepBytes());
+    long endTime =
+        IngestWindow.computeEndTime(
+            listing, update.base.partition(), afterTime, settings.stepBytes());
+    var range =
+        new PartitionTail.Range(afterTime, endTime, settings.stepBytes(), /* isFixed= */ true);
     PartitionTail.load(
         update.task,
         listing,

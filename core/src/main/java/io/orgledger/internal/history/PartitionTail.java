@@ -30,7 +30,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
   private static final int MIN_SECTION_BYTES = 4 << 10;
 
   /** Smaller sections are always read with one request. */
-  private static final int MIN_RANGE_BYTES = 32 << 10;
+  static final int MIN_RANGE_BYTES = 32 << 10;
 
   /**
    * The part of the tail to load.
@@ -39,7 +39,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
    * @param maxBytes the stored size at which the tail ends before {@code maxEndTime}. It omits the
    *     objects that start by {@code afterTime}: every log has one, so in a large fleet those alone
    *     would reach it, and the tail would advance by one object
-   * @param isFixed whether the tail must not end early, since a cursor has its end
+   * @param isFixed whether the tail must not end early, since its reader has chosen the end
    */
   record Range(long afterTime, long maxEndTime, long maxBytes, boolean isFixed) {
     Range(long afterTime, long maxEndTime, long maxBytes) {
@@ -81,11 +81,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
     List<Interval> selected = new ArrayList<>();
     long totalBytes = 0;
     List<Interval> pending = listing.listUsableObjects(range.afterTime());
-    for (Interval interval :
-        pending.stream()
-            .filter(object -> IntervalListing.getSectionLength(object, partition) > 0)
-            .sorted(Comparator.comparingLong(Interval::getAfterTime))
-            .toList()) {
+    for (Interval interval : sortSections(pending, partition)) {
       if (!range.isFixed()
           && totalBytes >= range.maxBytes()
           && interval.getAfterTime() > range.afterTime()) {
@@ -96,10 +92,7 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
       }
       selected.add(interval);
       if (interval.getAfterTime() > range.afterTime()) {
-        totalBytes +=
-            Math.max(
-                IntervalListing.getSectionLength(interval, partition),
-                Math.min(MIN_SECTION_BYTES, range.maxBytes() / 16));
+        totalBytes += computeCountedBytes(interval, partition, range.maxBytes());
       }
     }
     long selectedTime = endTime;
@@ -135,6 +128,21 @@ record PartitionTail(long endTime, long closedTime, List<StoredBlocks> sections)
                   spanning.updateSections(selected, sections, tailEndTime);
                   callback.accept(new PartitionTail(tailEndTime, closedTime, sections));
                 }));
+  }
+
+  /** Returns the objects that have records of {@code partition}, by their first times. */
+  static List<Interval> sortSections(List<Interval> intervals, int partition) {
+    return intervals.stream()
+        .filter(object -> IntervalListing.getSectionLength(object, partition) > 0)
+        .sorted(Comparator.comparingLong(Interval::getAfterTime))
+        .toList();
+  }
+
+  /** Returns what a section counts against a limit of {@code maxBytes}. */
+  static long computeCountedBytes(Interval interval, int partition, long maxBytes) {
+    return Math.max(
+        IntervalListing.getSectionLength(interval, partition),
+        Math.min(MIN_SECTION_BYTES, maxBytes / 16));
   }
 
   /**

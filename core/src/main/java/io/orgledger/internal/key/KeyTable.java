@@ -166,7 +166,10 @@ public final class KeyTable {
             backgroundStore,
             log.getChanges().getSettings());
     var archiveSweeper =
-        new ArchiveSweeper(new ScopedScheduler(scheduler, lifetime), backgroundStore);
+        new ArchiveSweeper(
+            new ScopedScheduler(scheduler, lifetime),
+            backgroundStore,
+            log.getChanges()::isPromoted);
     var erasureMarkers = new ErasureMarkerWriter(log, headReads);
     eraser =
         new Eraser(

@@ -76,6 +76,9 @@ public final class LogWriter {
 
     /** The store has refused the size of a root or of one key's spill, which the log needs. */
     void onObjectTooLarge(int sizeBytes);
+
+    /** The log cannot store the change record of an applied write, and must be sealed. */
+    void onRecordFailure(String cause);
   }
 
   public LogWriter(
@@ -110,7 +113,8 @@ public final class LogWriter {
             callback -> runAfterRegionalSave(0, () -> confirmation.confirmOpen(callback)),
             memory,
             lifetime,
-            metrics.createScopedView(lifetime));
+            metrics.createScopedView(lifetime),
+            listener::onRecordFailure);
     RunSet runSet =
         new RunSet(
             logId,

@@ -476,7 +476,7 @@ public final class PageStore {
 
   /**
    * Reports whether the deletions so far have left no copy. The responses to those may be lost, or
-   * have gone to other processes, so this needs a probe.
+   * have gone to other processes, so this needs a probe. Logs and the history are in other shards.
    */
   void checkDeletionsPermanent(String key, Consumer<Boolean> callback) {
     StoreClient client = background.client();
@@ -484,8 +484,8 @@ public final class PageStore {
       callback.accept(false);
       return;
     }
-    client.probeRetention(
-        ObjectNames.getRetentionProbeName(key),
+    client.probeRetentionOfAllShards(
+        key,
         problem -> {
           if (problem != null && !hasWarnedOfRetention) {
             LOGGER.warn("{}", problem);

@@ -1,11 +1,12 @@
 package io.orgledger.internal.standby;
 
+import io.orgledger.internal.store.ObjectNames;
 import java.util.HexFormat;
 
 /** The names of the objects of replication. Part of the storage format. */
 public final class StandbyNames {
   /** In a standby. The objects of its inbox have the names of an archive under this prefix. */
-  public static final String PREFIX = "standby/";
+  public static final String PREFIX = ObjectNames.STANDBY_PREFIX;
 
   public static final String PROGRESS = PREFIX + "progress";
 

@@ -49,8 +49,8 @@ final class StandbySweeper {
     this.replication = replication;
     this.keys = keys;
     store = replication.createStandbyClient();
-    archive = new ArchiveSweeper(replication.scheduler, store);
-    inbox = new ArchiveSweeper(replication.scheduler, replication.createInboxClient());
+    archive = new ArchiveSweeper(replication.scheduler, store, () -> false);
+    inbox = new ArchiveSweeper(replication.scheduler, replication.createInboxClient(), () -> false);
     nextListNanos = replication.scheduler.getNanos();
   }
 

@@ -38,6 +38,7 @@ public final class ObjectNames {
   public static final String IMPORT_SCAN = "import-scan";
   public static final String INTERVAL_PREFIX = "changes/";
   public static final String HISTORY_PREFIX = "history/";
+  public static final String STANDBY_PREFIX = "standby/";
   public static final String PEER_KEY_PREFIX = "peer-keys/";
 
   /** Empty, in a cluster that has a successor. Every join lists it with the members. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -43,6 +45,16 @@ public final class ShardPlacement {
       }
     }
     return 0;
+  }
+
+  /** Returns one name in each shard. The names differ by {@code key}, so erasures share none. */
+  static List<String> listRetentionProbeNames(String key, int shardCount) {
+    Map<Integer, String> namesByShard = new TreeMap<>();
+    for (int number = 0; namesByShard.size() < shardCount; number++) {
+      String name = ObjectNames.getRetentionProbeName(number == 0 ? key : key + number);
+      namesByShard.putIfAbsent(findShard(name, shardCount), name);
+    }
+    return List.copyOf(namesByShard.values());
   }
 
   /** Returns the name of the probe object number {@code probeIndex} of a shard. */

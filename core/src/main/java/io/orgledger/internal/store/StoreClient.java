@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.Backoff;
+import io.orgledger.internal.base.Barrier;
 import io.orgledger.internal.base.Lifetime;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.proto.ZonalSet;
@@ -431,6 +432,24 @@ public final class StoreClient {
   /** Deletes objects that nothing waits for. After a permanent error they are left to fsck. */
   public void deleteGarbage(List<String> names) {
     deleteAllUnlessDenied(names, () -> {}, () -> {});
+  }
+
+  /** Runs {@link #probeRetention} in every shard, for the erasure of {@code key}. */
+  public void probeRetentionOfAllShards(String key, Consumer<@Nullable String> callback) {
+    List<String> problems = new ArrayList<>();
+    var barrier = new Barrier(() -> callback.accept(problems.isEmpty() ? null : problems.get(0)));
+    for (String name : ShardPlacement.listRetentionProbeNames(key, store.getShardCount())) {
+      Runnable onProbed = barrier.addTask();
+      probeRetention(
+          name,
+          problem -> {
+            if (problem != null) {
+              problems.add(problem);
+            }
+            onProbed.run();
+          });
+    }
+    barrier.finishAdding();
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.BlockingShard;
@@ -167,6 +168,25 @@ class PeerKeysTest {
           .asString()
           .startsWith(key.isEmpty() ? "unknown peer key" : "both replicas support TLS");
     }
+  }
+
+  @Test
+  @ExpectedFailure(message = "first event after the revocation")
+  void refusesAProcessThatCanNoLongerWrite() throws Exception {
+    Peer revoked = new Peer(/* canWrite= */ true);
+    revoked.canWrite = false;
+    Peer replica = new Peer(/* canWrite= */ true);
+
+    // A handshake can also fail before the replica has read the key.
+    Object event = null;
+    for (int attempt = 0; attempt < 100 && !MESSAGE.equals(event); attempt++) {
+      revoked.sendMessage(replica);
+      do {
+        event = replica.events.poll(10, MILLISECONDS);
+      } while (event == null && revoked.events.poll() == null);
+    }
+
+    assertThat(event).as("first event after the revocation").isNotEqualTo(MESSAGE);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
 import io.orgledger.internal.history.ArchiveReader;
@@ -235,11 +236,8 @@ class ArchiveFaultScenarioTest {
   void reportsProblemWhileClosedTimeDoesNotAdvance() {
     SimulatedReplica holder = scenario.startReplica("a");
     scenario.store.addRule(
-        request -> request.name().contains("/large/"), StoreFault.FAIL, Duration.ZERO);
-    scenario.cluster.submitWrite(
-        holder,
-        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 2_000_000, /* timestamped= */ false),
-        Scenario.TIMEOUT);
+        request -> request.isPut(ObjectNames.INTERVAL_PREFIX), StoreFault.FAIL, Duration.ZERO);
+    scenario.saveWrites(holder, 1);
 
     world.runFor(Duration.ofSeconds(90));
     assertThat(holder.getMetric(HISTORY_PROBLEMS)).isOne();
@@ -268,6 +266,26 @@ class ArchiveFaultScenarioTest {
   @Test
   void expiresRecordsAfterLongStopOfFleet() {
     assertRecordExpiresAfterStop(Duration.ofHours(1));
+  }
+
+  @Test
+  @ExpectedFailure(message = EXPIRED_RECORDS)
+  void expiresRecordsFromBeforeLongStopOfFleet() {
+    scenario.cluster.setReplicaSettings(
+        settings ->
+            settings.withHistory(
+                HistorySettings.DEFAULT.withRetentionMillis(Duration.ofHours(1).toMillis())));
+    SimulatedReplica first = scenario.startReplica("a");
+    scenario.saveWrites(first, 1);
+    world.runFor(ARCHIVE_TIMEOUT);
+    assertThat(((PartitionRecords) readFeed()).records()).hasSize(1);
+
+    drainReplica(first);
+    world.runFor(Duration.ofHours(2));
+    scenario.startReplica("a");
+    world.runFor(Duration.ofMinutes(30));
+
+    assertThat(((PartitionRecords) readFeed()).records()).as(EXPIRED_RECORDS).isEmpty();
   }
 
   private void assertRecordExpiresAfterStop(Duration stopDuration) {

@@ -70,18 +70,53 @@ class BlockedErasureScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = PENDING_ERASURE)
   void completesWhileRecordPutsOfSeveralMegabytesFail() {
     submitWriteWhoseRecordPutsFail(2_000_000);
 
     assertErasureCompletes();
+    assertThat(scenario.saveWrite(survivor, scenario.createWrite(KEY)).getResponse().getVersion())
+        .as("the version after the discarded write")
+        .isEqualTo(6);
   }
 
-  private void submitWriteWhoseRecordPutsFail(int valueBytes) {
+  @Test
+  void completesWhileClientResendsWriteWhoseRecordPutsFail() {
+    failRecordPuts();
+    var write =
+        scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, 2_000_000, /* timestamped= */ false);
+    for (int seconds = 0; seconds < 130; seconds += 10) {
+      scenario.world.schedule(
+          Duration.ofSeconds(seconds).toNanos(),
+          () -> scenario.cluster.submitWrite(survivor, write, Scenario.TIMEOUT));
+    }
+
+    assertErasureCompletes();
+  }
+
+  @Test
+  void keepsLogWithLargeRecordOpenDuringStoreOutage() {
+    long logId = crashing.getLogId();
+    submitWriteWhoseRecordPutsFail(2_000_000);
+    scenario.world.runFor(Duration.ofSeconds(1));
+    scenario.store.addRule(request -> true, StoreFault.FAIL, Duration.ZERO);
+    scenario.world.runFor(Duration.ofMinutes(2));
+
+    scenario.store.heal();
+    scenario.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(crashing.getLogId()).as("the log after the outage").isEqualTo(logId);
+    assertThat(scenario.audit.getSavedVersion(KEY)).isEqualTo(6);
+  }
+
+  private void failRecordPuts() {
     scenario.store.addRule(
         request -> request.isPut("") && request.name().contains("/large/"),
         StoreFault.FAIL,
         Duration.ZERO);
+  }
+
+  private void submitWriteWhoseRecordPutsFail(int valueBytes) {
+    failRecordPuts();
     scenario.cluster.submitWrite(
         crashing,
         scenario.cluster.createWrite(KEY, Action.Kind.PUT, 0, valueBytes, /* timestamped= */ false),

@@ -7,6 +7,7 @@ import io.orgledger.api.Change;
 import io.orgledger.api.FeedPage;
 import io.orgledger.api.FeedRequest;
 import io.orgledger.api.HistoryReader;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.history.HistorySettings;
@@ -15,6 +16,7 @@ import io.orgledger.internal.proto.Head;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.standby.PromotionLosses;
 import io.orgledger.internal.store.CorruptObjectException;
+import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -41,7 +43,20 @@ class ErasedContentScenarioTest {
 
   @Test
   void omitsErasedRecordsFromFeed() {
+    checkFeedAfterErasure(
+        new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT)));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the versions in the feed after the erasure")
+  void omitsErasedRecordsFromFeedAtLevel3() {
     var scenario = new Scenario(ClusterSettings.DEFAULT.withHistory(HistorySettings.DEFAULT));
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
+
+    checkFeedAfterErasure(scenario);
+  }
+
+  private static void checkFeedAfterErasure(Scenario scenario) {
     SimulatedReplica holder = scenario.startReplica("a");
     HistoryReader reader =
         new SimulatedHistory(scenario.world, scenario.audit, "feed-reader").getReader();
@@ -184,6 +199,25 @@ class ErasedContentScenarioTest {
     scenario.world.runFor(TIMEOUT);
 
     assertThat(scenario.primary.cluster.getErasures().findPendingErasure(List.of(KEY))).isNotNull();
+  }
+
+  /** Only the last probes see the versioning, as when it begins after the purges of the logs. */
+  @Test
+  void keepsErasurePendingWhileAnotherShardCreatesVersions() {
+    var scenario = new Scenario(ClusterSettings.DEFAULT);
+    SimulatedStore store = scenario.store;
+    store.setShardCount(3);
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 1);
+    store.enableVersioning(
+        name ->
+            name.endsWith("-retention")
+                && store.getShardIndex(name) != store.getShardIndex(Scenario.HEAD_NAME));
+
+    eraseKey(scenario, holder);
+    scenario.world.runFor(TIMEOUT);
+
+    assertThat(scenario.cluster.getErasures().findPendingErasure(List.of(KEY))).isNotNull();
   }
 
   /** Returns the version of the erasure, once both clusters have completed it. */

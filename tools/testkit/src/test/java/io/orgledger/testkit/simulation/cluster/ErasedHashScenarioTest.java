@@ -9,15 +9,18 @@ import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.harness.ZstdFrames;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
+import io.orgledger.internal.store.FeatureLevel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +73,14 @@ class ErasedHashScenarioTest {
       assertThat(submitRequest(holder, request).getStatus())
           .isEqualTo(Response.Status.STATUS_DUPLICATE);
     }
+  }
+
+  @Test
+  @ExpectedFailure(message = "the objects with an erased hash")
+  void removesHashesAtLevel3() {
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
+
+    removesHashesAndKeepsIds(1);
   }
 
   private static Request createRequest(String id, Command<Long, Empty> command, long input) {
