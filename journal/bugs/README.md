@@ -310,6 +310,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 ## Fixed: operations
 
 - [The copy of a key with a future time blocked a standby](fixed/operations/future-key-blocks-standby.md)
+- [A partitioned export of changes repeated invoices at version 0](fixed/operations/partitioned-export-repeats-invoices.md)
 - [Partitions of two exports, and a truncated export of format 1, imported with exit code 0](fixed/operations/unverifiable-export-imports.md)
 - [An earlier release restored a newer export in part](fixed/operations/earlier-release-restores-part.md)
 - [After a restore and an import, a resent `collect` started a second collection](fixed/operations/export-omits-undone-collect.md)

@@ -10,6 +10,7 @@ import io.orgledger.api.QueryResult;
 import io.orgledger.api.RejectedException;
 import io.orgledger.api.StoreReader;
 import io.orgledger.internal.base.Text;
+import io.orgledger.internal.history.FeedCursor;
 import io.orgledger.json.ChangeJson;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.invoice.Invoices;
@@ -98,14 +99,16 @@ final class InitialInvoices {
     }
   }
 
-  /** Call it after the last change. */
+  /** Call it after the last change. {@code partition} is the feed's, which no listing selects. */
   void writeInvoices(OutputStream output, KeyPartition partition, Instant time) throws IOException {
     long[] hashes = listCoveredHashes();
+    FeedCursor feed = FeedCursor.ofOldest(partition.number() - 1, partition.count());
     String cursor = null;
     do {
-      KeyPage listing = reader.listKeys(partition, cursor, LISTING_LIMIT).join();
+      KeyPage listing = reader.listKeys(cursor, LISTING_LIMIT).join();
       List<String> orgs =
           listing.keys().stream()
+              .filter(feed::containsKey)
               .filter(org -> Arrays.binarySearch(hashes, Text.computeHash(org)) < 0)
               .toList();
       for (int start = 0; start < orgs.size(); start += READ_BATCH_SIZE) {

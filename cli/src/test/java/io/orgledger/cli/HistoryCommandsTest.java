@@ -183,6 +183,24 @@ class HistoryCommandsTest {
   }
 
   @Test
+  void partitionedExportsRepeatNoRecordedInvoice() throws Exception {
+    List<String> orgs = IntStream.range(0, 8).mapToObj(index -> "org" + index + "-").toList();
+    for (String org : orgs) {
+      deployment.requestJson(
+          "POST",
+          "/v1/orgs/" + org + "/invoices",
+          "first",
+          "{'id':'first','currency':'USD','lines':[{'amount':7}]}");
+    }
+
+    List<String> changes = new ArrayList<>(exportChanges("first.jsonl", "--partition=1/2"));
+    changes.addAll(exportChanges("second.jsonl", "--partition=2/2"));
+
+    assertThat(changes)
+        .containsExactlyInAnyOrderElementsOf(orgs.stream().map(org -> org + 1).toList());
+  }
+
+  @Test
   void exportsOfChangesContinueEachOther() throws Exception {
     deployment.postEvent("a", "e1", 1, time);
     deployment.postEvent("b", "e1", 1, time);

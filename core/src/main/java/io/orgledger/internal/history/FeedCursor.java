@@ -28,6 +28,11 @@ public record FeedCursor(int firstPartition, List<PartitionCursor> positions, lo
     return new FeedCursor(first, Collections.nCopies(end - first, PartitionCursor.OLDEST));
   }
 
+  public boolean containsKey(String key) {
+    int partition = HistoryNames.getPartition(key);
+    return partition >= firstPartition && partition < firstPartition + positions.size();
+  }
+
   /** Returns the time up to which all records have been read. */
   public long getCompleteTime() {
     return positions.stream().mapToLong(PartitionCursor::time).min().orElseThrow();

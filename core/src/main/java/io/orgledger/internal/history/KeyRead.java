@@ -212,13 +212,7 @@ final class KeyRead {
     List<ChangeRecord> records = new ArrayList<>(collector.records.size());
     for (ChangeRecord record : collector.records) {
       if (!followsChain(record)) {
-        Runnable report = () -> reportGap(record.getVersion(), record.getPreviousTime());
-        if (records.isEmpty() || records.get(0).getVersion() < latest.erasedVersion()) {
-          report.run();
-        } else {
-          // A receiver that skips a missing start would otherwise skip these records too.
-          sendPage(records, /* isComplete= */ false, report);
-        }
+        reportGapAfter(records, record.getVersion(), record.getPreviousTime());
         return;
       }
       previous = record;
@@ -246,7 +240,16 @@ final class KeyRead {
     } else if (mayArriveLater()) {
       callback.receiveResult(new ArchiveResult.NotArchived(scannedTime));
     } else {
-      reportGap(latest.version() + 1, latest.time());
+      reportGapAfter(records, latest.version() + 1, latest.time());
+    }
+  }
+
+  /** A receiver that skips a missing start must get {@code records}, or it would skip them too. */
+  private void reportGapAfter(List<ChangeRecord> records, long nextVersion, long gapTime) {
+    if (records.isEmpty() || records.get(0).getVersion() < latest.erasedVersion()) {
+      reportGap(nextVersion, gapTime);
+    } else {
+      sendPage(records, /* isComplete= */ false, () -> reportGap(nextVersion, gapTime));
     }
   }
 

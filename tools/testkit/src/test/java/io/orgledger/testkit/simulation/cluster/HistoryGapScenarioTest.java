@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.cluster;
 
 import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orgledger.api.ChangeRange;
 import io.orgledger.api.ErrorCodes;
@@ -49,6 +50,21 @@ class HistoryGapScenarioTest {
       return;
     }
     assertThat(versions).as("the retained versions").containsExactly(1L, 2L, 3L, 5L);
+  }
+
+  @Test
+  void failsIfLastWriteHasNoRecord() {
+    stopReplica(saveWrites("a", HistorySettings.DEFAULT, 3));
+    stopReplica(saveWrites("b", HistorySettings.DEFAULT.withRetentionMillis(0), 1));
+    saveWrites("c", HistorySettings.DEFAULT, 0);
+    scenario.world.runFor(Duration.ofSeconds(20));
+    HistoryReader reader =
+        new SimulatedHistory(scenario.world, scenario.audit, "past-reader").getReader();
+
+    assertThatThrownBy(() -> listVersions(reader, ChangeRange.RETAINED))
+        .hasMessageContaining("has no record of version 4");
+    assertThat(listVersions(reader, ChangeRange.RETAINED.withLastVersion(3)))
+        .containsExactly(1L, 2L, 3L);
   }
 
   /** Returns the new replica that has saved the writes. */
