@@ -6,7 +6,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [A later rejection hides a write that a restore has brought back (open)](open/rejection-hides-restored-write.md)
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
-- [A large change record can exceed a small heap (open)](open/large-record-exceeds-small-heap.md)
 - [A step of a clock delays jobs (open)](open/clock-step-delays-jobs.md)
 - [Repeated usage is billed again if its order among the invoices is unknown (open)](open/resent-usage-without-version.md)
 - [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)
@@ -509,6 +508,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Merges of request ids had no reservation](fixed/state/id-merges-without-reservation.md)
 - [A duplicate's status or round was inexact](fixed/state/inexact-duplicate-answers.md)
 - [Two keys' failing large records stopped all timers of their holder](fixed/state/large-records-stop-timers.md)
+- [A large change record exceeded a small heap](fixed/state/large-record-exceeds-small-heap.md)
 - [Reads and copies of large change records exhausted the heap](fixed/state/large-records-exhaust-heap.md)
 - [A large restore reported success and restored nothing](fixed/state/large-restore-changes-nothing.md)
 - [A long listing failed a past read as unanswered](fixed/state/long-listing-fails-past-read.md)

@@ -49,12 +49,12 @@ public final class ChangeBlocks {
     return frameBlock(compressRecords(records));
   }
 
-  /** Like {@link #encodeBlock}, but only the frame copies the compressed bytes. */
-  static ByteString encodeLargeRecord(WireBuffer record) {
+  /** Like {@link #encodeBlock}, but allocates no array of the size of {@code record}. */
+  static ByteString encodeLargeRecord(ByteString record) {
     return frameBlock(
         ChangeBlock.newBuilder()
-            .setLength(record.getLength())
-            .setCompressed(Compression.compressWithoutCopy(record.getArray(), record.getLength()))
+            .setLength(record.size())
+            .setCompressed(Compression.compressInPieces(record))
             .build());
   }
 

@@ -256,14 +256,22 @@ public final class ChangeLog {
       state.setErasureChangeTime();
     }
     recordCount.increment();
-    boolean mustWait = change.precedingWrites() != null || largeRecords.hasWaitingWrites(round);
-    WireBuffer records = mustWait ? PackedChanges.createBuffer(change) : openChunk.records;
+    boolean isLarge = change.precedingWrites() != null;
+    boolean mustWait = isLarge || largeRecords.hasWaitingWrites(round);
+    WireBuffer records = mustWait ? new WireBuffer(0) : openChunk.records;
     int start = records.getLength();
-    PackedChanges.writeRecord(round, state.getVersion(), state.getNextDueMillis(), change, records);
+    long version = state.getVersion();
+    ByteString rest = ByteString.EMPTY;
+    if (isLarge) {
+      rest =
+          PackedChanges.writeLargeRecord(round, version, state.getNextDueMillis(), change, records);
+    } else {
+      PackedChanges.writeRecord(round, version, state.getNextDueMillis(), change, records);
+    }
     PackedChanges.setTimes(records.getArray(), start, previousTime, time);
     if (mustWait) {
       return largeRecords.addWrite(
-          round, records, change.precedingWrites(), onSaved, () -> onLoggable.accept(round));
+          round, records, rest, change.precedingWrites(), onSaved, () -> onLoggable.accept(round));
     }
     openChunk.addTime(time);
     return countUnsaved(onSaved);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.internal.base.PooledReservation;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.Text;
@@ -178,21 +179,24 @@ final class LargeRecordWriter {
    * Queues the write of the packed {@code record}, and returns the task that must run in place of
    * {@code onSaved}.
    *
+   * @param rest the bytes of a large record that follow {@code record}
    * @param precedingWrites null for a small record, which needs {@link #hasWaitingWrites}
    */
   Runnable addWrite(
       LoggedRound round,
       WireBuffer record,
+      ByteString rest,
       @Nullable LoggedWrites precedingWrites,
       Runnable onSaved,
       Runnable onLoggable) {
+    int length = record.getLength() + rest.size();
     WriteQueue queue = queuesByRound.computeIfAbsent(round, unused -> new WriteQueue(onLoggable));
     WaitingWrite write =
         precedingWrites == null
             ? new WaitingWrite(record, record.getArray().length, null, onSaved)
             : new WaitingWrite(
                 createReference(round, record),
-                (long) COPY_COUNT * record.getLength() + precedingWrites.copiedBytes(),
+                (long) COPY_COUNT * length + precedingWrites.copiedBytes(),
                 precedingWrites,
                 onSaved);
     queue.writes.add(write);
@@ -200,9 +204,13 @@ final class LargeRecordWriter {
     memory.addBytes(write.heapBytes);
     countBytes(queue, write, 1);
     if (precedingWrites != null) {
-      write.wholeRecord = record.getLength() <= MAX_LOGGED_RECORD_BYTES ? record : null;
+      ByteString content = record.toByteString().concat(rest);
+      if (length <= MAX_LOGGED_RECORD_BYTES) {
+        record.writeBytes(rest);
+        write.wholeRecord = record;
+      }
       write.uploadStartNanos = scheduler.getNanos();
-      uploadRecord(round, record, write, () -> endWait(round, queue, write));
+      uploadRecord(round, record, content, write, () -> endWait(round, queue, write));
       schedulePoll();
     }
     return () -> write.onSaved.run();
@@ -277,7 +285,7 @@ final class LargeRecordWriter {
         round,
         PackedChanges.getVersion(bytes, 0),
         PackedChanges.isErasure(bytes, 0),
-        record.getLength(),
+        PackedChanges.getLength(bytes, 0),
         reference);
     PackedChanges.setTimes(
         reference.getArray(),
@@ -288,7 +296,11 @@ final class LargeRecordWriter {
   }
 
   private void uploadRecord(
-      LoggedRound round, WireBuffer record, WaitingWrite write, Runnable onEnded) {
+      LoggedRound round,
+      WireBuffer record,
+      ByteString content,
+      WaitingWrite write,
+      Runnable onEnded) {
     String name =
         HistoryNames.getLargeRecordName(
             ChangeRecord.newBuilder()
@@ -304,7 +316,7 @@ final class LargeRecordWriter {
         };
     // The end of the log cancels the upload without a callback.
     scheduler.computeAsync(
-        () -> ChangeBlocks.encodeLargeRecord(record),
+        () -> ChangeBlocks.encodeLargeRecord(content),
         body -> uploader.uploadObject(name, body, isAbandoned, isStored -> onEnded.run()));
   }
 

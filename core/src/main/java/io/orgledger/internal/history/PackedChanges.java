@@ -14,6 +14,7 @@ import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.state.CapturedChange;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.ObjectNames;
+import io.orgledger.internal.store.SharedEncoding;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -51,11 +52,8 @@ public final class PackedChanges {
     long getRound();
   }
 
-  /** The tags and lengths of an entry, its name and its two values. */
-  private static final int MAX_ENTRY_OVERHEAD_BYTES = 20;
-
-  /** Above the key, the operation, the request id and the numbers of a record. */
-  private static final int MAX_RECORD_OVERHEAD_BYTES = 4 << 10;
+  /** A large record copies entries below this size, into pieces of about this size. */
+  private static final int PIECE_BYTES = 8 << 10;
 
   private PackedChanges() {}
 
@@ -104,33 +102,82 @@ public final class PackedChanges {
   static void writeRecord(
       Round round, long version, long nextDueMillis, CapturedChange change, WireBuffer output) {
     int start = beginRecord(round, version, output);
+    writeOrigin(change, change.origin().input(), output);
+    for (int index = change.isErasure() ? 1 : 0; index < change.mutations().size(); index++) {
+      writeEntry(change.mutations().get(index), change.oldValues().get(index), output);
+    }
+    output.writeVarintField(ChangeRecord.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
+    endRecord(start, change.isErasure(), output);
+  }
+
+  /**
+   * Like {@link #writeRecord}, but appends only the start of the record. Returns the rest, which
+   * shares the arrays of the input and the values: a fragmented heap may not fit one for them all.
+   */
+  static ByteString writeLargeRecord(
+      Round round, long version, long nextDueMillis, CapturedChange change, WireBuffer output) {
+    int start = beginRecord(round, version, output);
+    writeOrigin(change, /* input= */ ByteString.EMPTY, output);
+    output.writeVarintField(ChangeRecord.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
+    List<ByteString> pieces = new ArrayList<>();
+    pieces.add(shareField(ChangeRecord.INPUT_FIELD_NUMBER, change.origin().input()));
+    var piece = new WireBuffer(0);
+    for (int index = change.isErasure() ? 1 : 0; index < change.mutations().size(); index++) {
+      Mutation mutation = change.mutations().get(index);
+      ByteString oldValue = change.oldValues().get(index);
+      boolean isShared = getSize(mutation.value()) + getSize(oldValue) >= PIECE_BYTES;
+      if (isShared || piece.getLength() >= PIECE_BYTES) {
+        pieces.add(piece.toByteString());
+        piece = new WireBuffer(0);
+      }
+      if (isShared) {
+        pieces.add(shareEntry(mutation, oldValue));
+      } else {
+        writeEntry(mutation, oldValue, piece);
+      }
+    }
+    pieces.add(piece.toByteString());
+    ByteString rest = ByteString.copyFrom(pieces);
+    setLength(start, output.getLength() - start + rest.size(), change.isErasure(), output);
+    return rest;
+  }
+
+  private static int getSize(@Nullable ByteString value) {
+    return value == null ? 0 : value.size();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static ByteString shareEntry(Mutation mutation, @Nullable ByteString oldValue) {
+    boolean isUnknown = oldValue == CapturedChange.UNKNOWN;
+    ByteString start =
+        EntryChange.newBuilder()
+            .setName(mutation.name())
+            .setOldValueUnknown(isUnknown)
+            .build()
+            .toByteString();
+    return shareField(
+        ChangeRecord.ENTRIES_FIELD_NUMBER,
+        start
+            .concat(shareField(EntryChange.NEW_VALUE_FIELD_NUMBER, mutation.value()))
+            .concat(shareField(EntryChange.OLD_VALUE_FIELD_NUMBER, isUnknown ? null : oldValue)));
+  }
+
+  /** Returns no bytes for a null {@code value}. */
+  private static ByteString shareField(int fieldNumber, @Nullable ByteString value) {
+    return value == null ? ByteString.EMPTY : SharedEncoding.encodeField(fieldNumber, value);
+  }
+
+  private static void writeOrigin(CapturedChange change, ByteString input, WireBuffer output) {
     CapturedChange.Origin origin = change.origin();
     writeText(ChangeRecord.OPERATION_FIELD_NUMBER, origin.operation(), output);
     output.writeVarintField(ChangeRecord.OPERATION_VERSION_FIELD_NUMBER, origin.operationVersion());
-    writeUnlessEmpty(ChangeRecord.INPUT_FIELD_NUMBER, origin.input(), output);
+    writeUnlessEmpty(ChangeRecord.INPUT_FIELD_NUMBER, input, output);
     if (origin.request() != null) {
       writeRequestId(origin.request(), output);
     }
     writeUnlessEmpty(ChangeRecord.RESULT_FIELD_NUMBER, origin.result(), output);
     output.writeVarintField(ChangeRecord.REJECTED_FIELD_NUMBER, origin.isRejected() ? 1 : 0);
-    boolean isErasure = change.isErasure();
-    output.writeVarintField(ChangeRecord.CLEARED_FIELD_NUMBER, isErasure ? 1 : 0);
-    for (int index = isErasure ? 1 : 0; index < change.mutations().size(); index++) {
-      writeEntry(change.mutations().get(index), change.oldValues().get(index), output);
-    }
-    output.writeVarintField(ChangeRecord.NEXT_DUE_MILLIS_FIELD_NUMBER, nextDueMillis);
-    endRecord(start, isErasure, output);
-  }
-
-  /** Returns a buffer for one record, which need not copy a large one as it grows. */
-  static WireBuffer createBuffer(CapturedChange change) {
-    return new WireBuffer(
-        change.precedingWrites() == null
-            ? 0
-            : Math.toIntExact(
-                change.computeContentBytes()
-                    + (long) MAX_ENTRY_OVERHEAD_BYTES * change.mutations().size()
-                    + MAX_RECORD_OVERHEAD_BYTES));
+    output.writeVarintField(ChangeRecord.CLEARED_FIELD_NUMBER, change.isErasure() ? 1 : 0);
   }
 
   /** Like {@link #writeRecord}, for a record that has its own object. */
@@ -169,7 +216,11 @@ public final class PackedChanges {
   }
 
   private static void endRecord(int start, boolean isErasure, WireBuffer output) {
-    int length = output.getLength() - start - HEADER_BYTES;
+    setLength(start, output.getLength() - start, isErasure, output);
+  }
+
+  private static void setLength(int start, int recordLength, boolean isErasure, WireBuffer output) {
+    int length = recordLength - HEADER_BYTES;
     INTS.set(
         output.getArray(), start + LENGTH_OFFSET, length | (isErasure ? Integer.MIN_VALUE : 0));
   }

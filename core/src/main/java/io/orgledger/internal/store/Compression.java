@@ -2,9 +2,14 @@ package io.orgledger.internal.store;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The zstd frames inside stored messages. */
 public final class Compression {
@@ -33,11 +38,28 @@ public final class Compression {
     return ByteString.copyFrom(output, 0, (int) outputLength);
   }
 
-  /** Like {@link #compressBytes}, but the result retains an array of about {@code length} bytes. */
-  public static ByteString compressWithoutCopy(byte[] input, int length) {
-    byte[] output = new byte[(int) Zstd.compressBound(length)];
-    long outputLength = Zstd.compressByteArray(output, 0, output.length, input, 0, length, LEVEL);
-    return UnsafeByteOperations.unsafeWrap(output, 0, (int) outputLength);
+  /** Like {@link #compressBytes}, but the result is a concatenation of arrays of about 128 KB. */
+  public static ByteString compressInPieces(ByteString input) {
+    List<ByteString> pieces = new ArrayList<>();
+    var collector =
+        new OutputStream() {
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            pieces.add(ByteString.copyFrom(bytes, offset, length));
+          }
+
+          @Override
+          public void write(int value) {
+            write(new byte[] {(byte) value}, 0, 1);
+          }
+        };
+    try (var output = new ZstdOutputStreamNoFinalizer(collector, LEVEL)) {
+      // ByteString.writeTo would copy each whole array.
+      input.newInput().transferTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteString.copyFrom(pieces);
   }
 
   /**

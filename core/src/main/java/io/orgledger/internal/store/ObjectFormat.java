@@ -111,9 +111,9 @@ public enum ObjectFormat {
         .concat(frame.substring(VERSION_OFFSET));
   }
 
-  /** A head with carried writes shares its arrays with its frame: the heap may not fit a copy. */
+  /** A head or a large change record shares its arrays with its frame: a copy may not fit. */
   private boolean isShared(int sizeBytes) {
-    return this == HEAD && sizeBytes >= SharedEncoding.MIN_SHARED_BYTES;
+    return (this == HEAD || this == CHANGE_BLOCK) && sizeBytes >= SharedEncoding.MIN_SHARED_BYTES;
   }
 
   /** Appends a frame's header. The caller appends the payload, and then calls {@link #endFrame}. */

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes a message as a concatenation that shares the arrays of its large fields. */
-final class SharedEncoding {
+public final class SharedEncoding {
   /** A smaller message is encoded into one new array. */
   static final int MIN_SHARED_BYTES = 1 << 20;
 
@@ -35,13 +35,18 @@ final class SharedEncoding {
                     element instanceof Message nested
                         ? encodeMessage(nested)
                         : (ByteString) element;
-                WireBuffer prefix = new WireBuffer(Long.BYTES);
-                prefix.writeDelimitedTag(field.getNumber());
-                prefix.writeVarint(content.size());
-                parts.add(prefix.toByteString().concat(content));
+                parts.add(encodeField(field.getNumber(), content));
               }
             });
     parts.add(message.getUnknownFields().toByteString());
     return ByteString.copyFrom(parts);
+  }
+
+  /** Returns a length-delimited field that shares the arrays of {@code content}. */
+  public static ByteString encodeField(int fieldNumber, ByteString content) {
+    WireBuffer prefix = new WireBuffer(Long.BYTES);
+    prefix.writeDelimitedTag(fieldNumber);
+    prefix.writeVarint(content.size());
+    return prefix.toByteString().concat(content);
   }
 }
