@@ -59,8 +59,6 @@ final class CanonicalJson {
   }
 
   private StringBuilder appendNumber(String value) {
-    BigDecimal number = new BigDecimal(value).stripTrailingZeros();
-    boolean isPlain = Math.abs((long) number.scale()) <= maxPlainScale;
     // 1e40 grows tenfold, so the caller's limit would come after the allocation.
     if (maxPlainScale > 0 && text.length() > Limits.MAX_VALUE_BYTES) {
       throw new RejectedException(
@@ -69,6 +67,12 @@ final class CanonicalJson {
               + Limits.MAX_VALUE_BYTES
               + " bytes with its numbers written out");
     }
+    // The document's fractions have no trailing zeros, and this length bounds the scale.
+    if (value.length() <= maxPlainScale && value.indexOf('E') < 0) {
+      return text.append(value);
+    }
+    BigDecimal number = new BigDecimal(value).stripTrailingZeros();
+    boolean isPlain = Math.abs((long) number.scale()) <= maxPlainScale;
     return text.append(isPlain ? number.toPlainString() : number.toString());
   }
 

@@ -114,7 +114,8 @@ final class JsonDocument {
   }
 
   private static String readText(JsonParser parser, JsonToken token) throws IOException {
-    if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+    String text = parser.getText();
+    if (token == JsonToken.VALUE_NUMBER_FLOAT && !isShortestFraction(text)) {
       BigDecimal number = parser.getDecimalValue().stripTrailingZeros();
       // BigDecimal can format such an exponent, but cannot parse it.
       if (number.precision() - 1L - number.scale() > Integer.MAX_VALUE) {
@@ -122,8 +123,15 @@ final class JsonDocument {
       }
       return number.toString();
     }
-    String text = parser.getText();
     return token == JsonToken.VALUE_NUMBER_INT && text.equals("-0") ? "0" : text;
+  }
+
+  /** Returns whether {@link BigDecimal} would spell the JSON fraction {@code text} as it is. */
+  private static boolean isShortestFraction(String text) {
+    return text.indexOf('e') < 0
+        && text.indexOf('E') < 0
+        && !text.endsWith("0")
+        && !text.startsWith("0.000000", text.startsWith("-") ? 1 : 0);
   }
 
   private void readChildren(JsonParser parser, int container, boolean isObject) throws IOException {

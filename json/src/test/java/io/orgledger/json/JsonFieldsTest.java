@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class JsonFieldsTest {
@@ -18,6 +22,39 @@ class JsonFieldsTest {
 
     assertThat(fields.getJson("v").replace('"', '\''))
         .isEqualTo("{'a':{'':'A\\n','z':true},'ab':null,'é':[0,0,1.5,100,1E+41,[],{}]}");
+  }
+
+  @Test
+  void spellsNumbersLikeBigDecimal() {
+    for (String integer :
+        List.of("0", "-0", "7", "-120", "1" + "0".repeat(39), "1" + "0".repeat(41))) {
+      for (int zeroCount = 0; zeroCount < 43; zeroCount++) {
+        String zeros = "0".repeat(zeroCount);
+        for (String fraction : List.of("", ".0" + zeros, "." + zeros + "5", ".25" + zeros)) {
+          for (String exponent : List.of("", "e1", "E-7", "E+5")) {
+            checkSpelling(integer + fraction + exponent);
+          }
+        }
+      }
+    }
+  }
+
+  private static void checkSpelling(String text) {
+    BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+    boolean isInteger = text.matches("-?[0-9]+");
+    try (JsonParser parser = new JsonFactory().createParser(text)) {
+      parser.nextToken();
+      var document = new JsonDocument(parser, text.length());
+
+      assertThat(document.getText(JsonDocument.ROOT))
+          .isEqualTo(isInteger ? number.toPlainString() : number.toString());
+      assertThat(CanonicalJson.formatValue("v", document, JsonDocument.ROOT))
+          .isEqualTo(Math.abs(number.scale()) <= 40 ? number.toPlainString() : number.toString());
+      assertThat(CanonicalJson.formatForHash(document, JsonDocument.ROOT))
+          .isEqualTo(number.scale() == 0 ? number.toPlainString() : number.toString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

@@ -7,9 +7,8 @@ import io.orgledger.ledger.value.BinaryWriter;
 import io.orgledger.ledger.value.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +21,33 @@ final class DayIndex {
 
   static final int QUARTER_HOURS_PER_DAY = 96;
 
-  private final TreeMap<Integer, UsageSum> sumsByDay = new TreeMap<>();
+  /** Sorted by day. Each late event decodes them all, and a tree would double that cost. */
+  private final List<UsageSum> sums = new ArrayList<>();
+
   private final TreeSet<Integer> billedDays = new TreeSet<>();
 
   /** Returns the UTC day of {@code quarterHour}, counted from the epoch. */
   static int toDay(int quarterHour) {
     return Math.floorDiv(quarterHour, QUARTER_HOURS_PER_DAY);
+  }
+
+  private static int getDay(UsageSum sum) {
+    return toDay(Timestamps.toQuarterHour(sum.fromMillis()));
+  }
+
+  /** Returns the index of the sum of {@code day}, or else that of the first later one. */
+  private int findIndex(int day) {
+    int low = 0;
+    int high = sums.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getDay(sums.get(middle)) < day) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   static DayIndex decode(byte @Nullable [] bytes) {
@@ -45,8 +65,7 @@ final class DayIndex {
     while (reader.hasRemaining()) {
       quarterHour += (int) reader.readSigned();
       long fromMillis = quarterHour * QUARTER_HOUR_MILLIS;
-      index.sumsByDay.put(
-          toDay(quarterHour),
+      index.sums.add(
           new UsageSum(reader.readDecimal(), fromMillis, fromMillis + reader.readUnsigned()));
     }
     return index;
@@ -60,7 +79,7 @@ final class DayIndex {
       previousDay = day;
     }
     int previousQuarterHour = 0;
-    for (UsageSum sum : sumsByDay.values()) {
+    for (UsageSum sum : sums) {
       int quarterHour = Timestamps.toQuarterHour(sum.fromMillis());
       writer
           .writeSigned(quarterHour - previousQuarterHour)
@@ -72,30 +91,29 @@ final class DayIndex {
   }
 
   boolean isEmpty() {
-    return sumsByDay.isEmpty() && billedDays.isEmpty();
+    return sums.isEmpty() && billedDays.isEmpty();
   }
 
   boolean hasUnbilledUsage(int day) {
-    return sumsByDay.containsKey(day);
+    int index = findIndex(day);
+    return index < sums.size() && getDay(sums.get(index)) == day;
   }
 
   /** Returns the days whose unbilled usage overlaps the half-open range. */
   List<Integer> listUnbilledDays(long fromMillis, long toMillis) {
-    return sumsByDay.entrySet().stream()
-        .filter(
-            day ->
-                day.getValue().latestMillis() >= fromMillis
-                    && day.getValue().fromMillis() < toMillis)
-        .map(Map.Entry::getKey)
+    return sums.stream()
+        .filter(sum -> sum.latestMillis() >= fromMillis && sum.fromMillis() < toMillis)
+        .map(DayIndex::getDay)
         .toList();
   }
 
   /** Records that the entry of {@code day} has {@code slots}, and is absent if there is none. */
   void setSlots(int day, List<Slot> slots) {
-    slots.stream()
-        .map(Slot::toSum)
-        .reduce(UsageSum::add)
-        .ifPresentOrElse(sum -> sumsByDay.put(day, sum), () -> sumsByDay.remove(day));
+    int index = findIndex(day);
+    if (hasUnbilledUsage(day)) {
+      sums.remove(index);
+    }
+    slots.stream().map(Slot::toSum).reduce(UsageSum::add).ifPresent(sum -> sums.add(index, sum));
     billedDays.remove(day);
   }
 
@@ -105,27 +123,21 @@ final class DayIndex {
    */
   List<Integer> addWholeDays(UsageSplit split) {
     List<Integer> dividedDays = new ArrayList<>();
-    sumsByDay.forEach(
-        (day, sum) -> {
-          if (split.dividesSum(sum)) {
-            dividedDays.add(day);
-          } else {
-            split.addSum(sum);
-          }
-        });
+    for (UsageSum sum : sums) {
+      if (split.dividesSum(sum)) {
+        dividedDays.add(getDay(sum));
+      } else {
+        split.addSum(sum);
+      }
+    }
     return dividedDays;
   }
 
   /** Marks the days that are billable as a whole as billed, and returns whether there was one. */
   boolean markBilled(UsageSplit split) {
-    List<Integer> days =
-        sumsByDay.entrySet().stream()
-            .filter(day -> split.isBillable(day.getValue()) && !split.dividesSum(day.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
-    days.forEach(sumsByDay::remove);
-    billedDays.addAll(days);
-    return !days.isEmpty();
+    Predicate<UsageSum> isBilled = sum -> split.isBillable(sum) && !split.dividesSum(sum);
+    sums.stream().filter(isBilled).map(DayIndex::getDay).forEach(billedDays::add);
+    return sums.removeIf(isBilled);
   }
 
   /** Removes and returns the oldest {@code limit} billed days. */
