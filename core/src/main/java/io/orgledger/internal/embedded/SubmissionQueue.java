@@ -3,6 +3,7 @@ package io.orgledger.internal.embedded;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.internal.base.CpuCache;
 import io.orgledger.internal.base.MemoryBudget;
+import io.orgledger.internal.base.OvertakingQueue;
 import io.orgledger.internal.base.QueuedCallback;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.execution.Submitter;
@@ -31,6 +32,9 @@ final class SubmissionQueue {
   /** Requests started between two polls for I/O, so that a flood cannot delay pings or commits. */
   private static final int MAX_COUNT_PER_TURN = 2048;
 
+  /** Smaller submissions overtake those with this many requests, a few of which fill a turn. */
+  private static final int MIN_BULK_COUNT = MAX_COUNT_PER_TURN / 8;
+
   private static final Response NOT_RUNNING =
       createUnavailable(ErrorCodes.STOPPED, "the replica is not running");
   private static final Response OVERLOADED =
@@ -55,7 +59,7 @@ final class SubmissionQueue {
   private final Runnable removeAnswered = this::removeAnswered;
 
   // Guarded by queue.
-  private final Queue<Submission> queue = new ArrayDeque<>();
+  private final OvertakingQueue<Submission> queue = new OvertakingQueue<>();
   private final SubmissionAdmission admission;
   private boolean turnScheduled;
   private boolean stopped;
@@ -187,7 +191,7 @@ final class SubmissionQueue {
       refusal =
           stopped ? NOT_RUNNING : admission.tryAddDemand(submission.demand) ? null : OVERLOADED;
       if (refusal == null) {
-        queue.add(submission);
+        queue.add(submission, /* isBulk= */ submission.requests.length >= MIN_BULK_COUNT);
 
         if (turnScheduled) {
           return;
@@ -244,8 +248,7 @@ final class SubmissionQueue {
   private void expireSubmissions(Predicate<Submission> isDue) {
     List<Submission> queued;
     synchronized (queue) {
-      queued = queue.stream().filter(isDue).toList();
-      queue.removeIf(isDue);
+      queued = queue.removeMatching(isDue);
       queued.forEach(submission -> admission.removeDemand(submission.demand, System.nanoTime()));
     }
     queued.forEach(submission -> submission.refuse(STALLED, callbacks));

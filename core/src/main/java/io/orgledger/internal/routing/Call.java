@@ -96,6 +96,9 @@ public final class Call {
   /** Its key had many pending calls when it arrived. */
   boolean heavy;
 
+  /** Like {@link #heavy}, but whatever share of all pending calls its key had. */
+  boolean hasKeyBacklog;
+
   /** The queue of the {@link AdmissionController} that counts the call. */
   @Nullable QueueLimit queue;
 

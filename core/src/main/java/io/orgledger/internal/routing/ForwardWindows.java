@@ -2,16 +2,15 @@ package io.orgledger.internal.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.orgledger.internal.base.OvertakingQueue;
 import io.orgledger.internal.base.QueueLimit;
 import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.base.SendWindow;
 import io.orgledger.internal.placement.View;
 import io.orgledger.internal.routing.Call.Location;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -19,6 +18,9 @@ import java.util.function.Consumer;
  * Gives each peer a {@link SendWindow} for the forwards that are not in {@link BulkLanes}, and
  * queues the forwards beyond it. Unlike the queue of a link, this one has a known length, so its
  * limit can be as low as the peer's rate requires.
+ *
+ * <p>The forward of a key without a backlog overtakes those of keys with one, but at most one does
+ * so for each of them. See journal/decisions/http/soak-latency.md.
  */
 final class ForwardWindows {
   /** A queue refuses at twice this. It delays no other peer's keys, so it outlasts a stall. */
@@ -51,7 +53,7 @@ final class ForwardWindows {
   private final class Peer {
     final long logId;
     final SendWindow window = new SendWindow(minWindow);
-    final Queue<Item> items = new ArrayDeque<>();
+    final OvertakingQueue<Item> items = new OvertakingQueue<>();
     final QueueLimit limit = new QueueLimit(MAX_DELAY_NANOS, MIN_QUEUE_LIMIT, scheduler.getNanos());
     boolean isProbeScheduled;
 
@@ -122,7 +124,7 @@ final class ForwardWindows {
       return;
     }
     call.location = Location.QUEUED;
-    peer.items.add(new Item(call, call.attempt));
+    peer.items.add(new Item(call, call.attempt), /* isBulk= */ call.hasKeyBacklog);
     peer.limit.addRequests(1, /* isHeavy= */ false);
     backloggedPeers.add(peer);
     peer.scheduleProbe();

@@ -20,6 +20,9 @@ final class PendingCalls {
   /** The heap of a call with its request and response, besides the input and the result. */
   static final int CALL_BYTES = 1024;
 
+  /** Above the calls of the other keys that share a counter, even with 100,000 pending. */
+  private static final int MIN_BACKLOG_CALL_COUNT = 16;
+
   /** A result is copied to a frame, or decoded and encoded again, on its way to the caller. */
   private static final int RESULT_COPY_COUNT = 3;
 
@@ -51,7 +54,9 @@ final class PendingCalls {
 
   /** Adds {@code call} unless the replica or the key is at its limit. */
   boolean tryAdd(Call call) {
-    call.heavy = QueueLimit.isHeavy(bytesByKeyHash[getCounterIndex(call)] / CALL_BYTES, callCount);
+    long keyCallCount = bytesByKeyHash[getCounterIndex(call)] / CALL_BYTES;
+    call.heavy = QueueLimit.isHeavy(keyCallCount, callCount);
+    call.hasKeyBacklog = keyCallCount >= MIN_BACKLOG_CALL_COUNT;
     if (!tryReserve(
         call, CALL_BYTES + MemoryBudget.getArrayBytes(call.request.getInput().size()))) {
       return false;
