@@ -143,6 +143,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Fixed: ledger
 
+- [An application's command named `usage` stopped the change export](fixed/ledger/foreign-usage-command-stops-export.md)
 - [Usage windows omitted imported usage once it was invoiced](fixed/ledger/windows-omit-imported-usage.md)
 - [A large write showed a false event, or omitted a removed invoice](fixed/ledger/unknown-old-value-read-as-absent.md)
 - [After a restore, a late event moved usage between invoices](fixed/ledger/resent-late-event-changes-invoice.md)

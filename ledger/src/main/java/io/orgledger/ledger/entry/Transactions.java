@@ -16,6 +16,7 @@ import io.orgledger.ledger.proto.TransactionRequest;
 import io.orgledger.ledger.proto.TransactionResult;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.UsageChanges;
 import io.orgledger.ledger.usage.UsageEvent;
 import io.orgledger.ledger.value.Decimals;
 import io.orgledger.ledger.value.Identifiers;
@@ -78,9 +79,7 @@ public final class Transactions {
 
   /** Returns the event that {@code change} has saved through {@link #APPLY_WITH_EVENT}, or null. */
   public static @Nullable UsageEvent findSavedEvent(Change change) {
-    return change.getCommandName().equals(APPLY_WITH_EVENT.getName())
-            && change.getCommandVersion() == APPLY_WITH_EVENT.getVersion()
-            && change.findRejectionCode() == null
+    return UsageChanges.isEventWrite(change, APPLY_WITH_EVENT)
         ? TransactionEvents.findEvent(APPLY_WITH_EVENT.getInputCodec().decode(change.getInput()))
         : null;
   }

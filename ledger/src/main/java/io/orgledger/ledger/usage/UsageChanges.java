@@ -3,6 +3,7 @@ package io.orgledger.ledger.usage;
 import static io.orgledger.ledger.storage.LedgerOperations.NAMESPACE;
 
 import io.orgledger.api.Change;
+import io.orgledger.api.Command;
 import io.orgledger.api.EntryChange;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.BinaryReader;
@@ -18,14 +19,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the usage in the change records of an organization. */
 public final class UsageChanges {
+  private static final String METER_PREFIX = NAMESPACE.qualifyName(EntryNames.METER_PREFIX);
+
   private UsageChanges() {}
 
   /** Returns the event that {@code change} has saved, if it is a write of {@link Usage#RECORD}. */
   public static @Nullable UsageEvent findSentEvent(Change change) {
-    return change.getCommandName().equals(Usage.RECORD.getName())
-            && change.findRejectionCode() == null
-        ? UsageEvent.CODEC.decode(change.getInput())
-        : null;
+    return isEventWrite(change, Usage.RECORD) ? UsageEvent.CODEC.decode(change.getInput()) : null;
+  }
+
+  /**
+   * Returns whether {@code change} is a write of the ledger's {@code command} that has saved an
+   * event. An application's own command may have the same name, but then changes no meter.
+   */
+  public static boolean isEventWrite(Change change, Command<?, ?> command) {
+    return change.getCommandName().equals(command.getName())
+        && change.getCommandVersion() == command.getVersion()
+        && change.listEntries().stream().anyMatch(entry -> entry.name().startsWith(METER_PREFIX));
   }
 
   /**
