@@ -8,6 +8,7 @@
 
 **Test.** `LifecycleTimeoutTest.closeEndsStartWhoseStoreDoesNotAnswer`.
 
-**A regression.** A tester of the fix, a model, found that up to 7 of 230 cancelled starts left their thread waiting forever for the peer port. That wait now has the 30 s timeout of the others; no project test covers it.
+**A regression.** A tester of the fix, a model, found that up to 7 of 230 cancelled starts left their thread waiting forever for the peer port. That wait got the 30 s timeout of the others, for which a thread then outlasted each such `close`.
+The interrupt of the start now shortens those waits to 1 s, and reaches the threads of further shards (`LifecycleTimeoutTest.closeEndsThreadsOfStart`, `FuturesTest`).
 
 `drain` had [the same fault](drain-waits-for-start.md).

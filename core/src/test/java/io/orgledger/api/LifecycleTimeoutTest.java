@@ -89,6 +89,32 @@ class LifecycleTimeoutTest {
   }
 
   @Test
+  void closeEndsThreadsOfStart() throws Exception {
+    try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      store.setSoTimeout(30_000);
+      Replica replica = buildReplica(store, Duration.ofMinutes(1));
+      // The threads of the start inherit this group.
+      var group = new ThreadGroup("start");
+      new Thread(group, new FutureTask<Void>(replica::start, null)).start();
+      try (Socket connection = store.accept()) {
+        assertThat(connection.getInputStream().read()).isPositive();
+        List<Thread> threads =
+            Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> group.equals(thread.getThreadGroup()))
+                .filter(thread -> thread.getName().equals("orgledger-start"))
+                .toList();
+
+        replica.close();
+
+        for (Thread thread : threads) {
+          thread.join(20_000);
+        }
+        assertThat(threads).isNotEmpty().noneMatch(Thread::isAlive);
+      }
+    }
+  }
+
+  @Test
   void drainTimeoutCoversStartWhoseStoreDoesNotAnswer() throws Exception {
     try (var store = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         Replica replica = buildReplica(store, Duration.ofMinutes(1))) {

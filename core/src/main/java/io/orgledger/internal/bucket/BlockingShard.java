@@ -54,9 +54,6 @@ public final class BlockingShard {
   private static final Backoff RETRY_BACKOFF_NANOS =
       new Backoff(MILLISECONDS.toNanos(100), SECONDS.toNanos(1));
 
-  /** Exceeds the store's own timeout, and only expires if the event loop has stopped. */
-  private static final long CALLBACK_TIMEOUT_SECONDS = 30;
-
   private static final int THREAD_COUNT = 32;
   private static final int MAX_PROBE_DELETION_COUNT = 10;
 
@@ -287,8 +284,7 @@ public final class BlockingShard {
     for (int retryCount = 0; ; retryCount++) {
       CompletableFuture<T> future = new CompletableFuture<>();
       request.accept(future::complete);
-      T result =
-          Futures.awaitResult(future.orTimeout(CALLBACK_TIMEOUT_SECONDS, SECONDS), fullAction);
+      T result = Futures.awaitCallback(future, fullAction);
       if (!(result instanceof Failed failure)) {
         return result;
       }

@@ -50,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 public final class TcpNetwork implements Network, AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4_096;
 
-  private static final long LISTEN_TIMEOUT_SECONDS = 30;
   private static final int CLOSE_TIMEOUT_SECONDS = 1;
   private static final long TEST_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_BULK_MESSAGE_BYTES = 64 << 10;
@@ -139,14 +138,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
                 Future.succeededFuture(SocketAddress.inetSocketAddress(resolved))
                     .compose(server::listen)
                     .onComplete(listening));
-    // A loop that is closed meanwhile never completes the future.
-    Futures.awaitResult(
-        listening
-            .future()
-            .toCompletionStage()
-            .toCompletableFuture()
-            .orTimeout(LISTEN_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-        "listen on " + address);
+    Futures.awaitCallback(
+        listening.future().toCompletionStage().toCompletableFuture(), "listen on " + address);
   }
 
   /**
