@@ -24,6 +24,18 @@ In a further pair of runs, a separate client wrote to another key:
 
 All of that client's writes were saved, and its latency was normal 2 s after the load stopped. No replica exited, and no verified total was wrong. The delay was [fixed later](../fixed/http/flood-queues-in-kernel.md).
 
+## Known issues without a test
+
+A developer, a model, tried to give these a test that is expected to fail.
+
+| Issue | Result |
+| --- | --- |
+| A Java client's flood of one key loads other replicas | Not reproduced. Five simulated replicas got 15,000 writes a second to one key for 4 s, also with a tenth of a core for its holder. None forwarded a request. Real processes were not tried |
+| Several engines on shared cores halve the throughput | Not tried. It needs contended cores, and the simulator gives a process's engines one core |
+| No command discards a pending message | Not tried. A test would need the name of a command that does not exist |
+| 0.2.0 imports an export of level 3 in part | Not tried. No change of this release could make such a test pass |
+| A replica in continuous full collections does not exit | Not tried. The heap that causes them, but no `OutOfMemoryError`, depends on the JVM |
+
 ## By reading
 
 **A reserved round during the rise of the level could give a wrong `as_of`.** That needs a key without a causal time. A round is reserved only after a head of level 3, whose put has given the key such a time.

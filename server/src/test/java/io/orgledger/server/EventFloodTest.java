@@ -11,6 +11,7 @@ import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.Replica;
 import io.orgledger.api.WriteListener;
 import io.orgledger.api.WriteResult;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -55,11 +57,44 @@ class EventFloodTest {
 
   @Test
   void answersOtherOrganizationBeforeBacklogOfMixedBatches() throws Exception {
+    checkAnswerOrder(formatMixedRequest("hot"), Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the other batch is answered in the same turn")
+  void answersOtherMixedBatchBeforeBacklogOfMixedBatches() throws Exception {
+    List<RawConnection> connections = new ArrayList<>();
+    try (var cluster = InMemoryCluster.start(Ledger.newApplication(), 1);
+        var server = startServer(cluster.getReplica(0))) {
+      List<Submission> pending = new ArrayList<>();
+      for (int index = 0; index <= FLOOD_CONNECTION_COUNT; index++) {
+        String request = formatMixedRequest(index < FLOOD_CONNECTION_COUNT ? "hot" : "other");
+        connections.add(new RawConnection(server).sendText(request));
+        pending.add(submissions.poll(20, SECONDS));
+      }
+
+      Callable<Boolean> turn =
+          () -> {
+            pending.forEach(Submission::completeWrites);
+            return waitForInput(connections.get(FLOOD_CONNECTION_COUNT), Duration.ofSeconds(1));
+          };
+
+      assertThat(pending.get(0).eventLoop().submit(turn).get())
+          .as("the other batch is answered in the same turn")
+          .isTrue();
+    } finally {
+      for (RawConnection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  private static String formatMixedRequest(String orgPrefix) {
     String events =
-        Stream.of("hot-a", "hot-b")
-            .map(org -> formatEvent("e", org, "m", 1, Instant.now()))
+        Stream.of("-a", "-b")
+            .map(suffix -> formatEvent("e", orgPrefix + suffix, "m", 1, Instant.now()))
             .collect(joining(",", "{'events':[", "]}"));
-    checkAnswerOrder(formatRequest("POST", "/v1/events", events), Duration.ZERO);
+    return formatRequest("POST", "/v1/events", events);
   }
 
   @Test

@@ -5,9 +5,11 @@ import static io.orgledger.server.RawConnection.formatRequest;
 import static io.orgledger.server.TestFleet.FREE_PORT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.api.HistoryReader;
 import io.orgledger.api.InMemoryCluster;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Replica;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.ledger.Ledger;
 import java.io.IOException;
@@ -36,6 +38,7 @@ class HttpConnectionTest {
   private final String events = "{'events':[" + formatEvent("e", "a", "m", 1, Instant.now()) + "]}";
   private final String write = formatRequest("POST", "/v1/events", events);
   private final CompletableFuture<List<MemberInfo>> members = new CompletableFuture<>();
+  private final CompletableFuture<Void> historyRead = new CompletableFuture<>();
   private volatile boolean ready = true;
   private volatile boolean isWithdrawn;
   private LedgerServer server;
@@ -56,6 +59,11 @@ class HttpConnectionTest {
                               ? Optional.of(Replica.WITHDRAWN_REASON)
                               : cluster.getReplica(0).getUnreadyReason();
                       case "getMembers" -> members;
+                      case "getHistoryReader" ->
+                          Proxy.newProxyInstance(
+                              getClass().getClassLoader(),
+                              new Class<?>[] {HistoryReader.class},
+                              (reader, readMethod, readArguments) -> historyRead);
                       default -> method.invoke(cluster.getReplica(0), arguments);
                     });
     var settings = new ServerSettings(FREE_PORT, null, null, null, null, 1, Duration.ofSeconds(2));
@@ -126,6 +134,22 @@ class HttpConnectionTest {
     assertThat(connection.readToEnd())
         .as("the answer after a half-close")
         .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the read of a half-closed connection")
+  void continuesPastReadOfHalfClosedConnection() throws IOException {
+    connection
+        .sendText(formatRequest("GET", "/v1/orgs/a/entries/v?timeout_ms=60000&as_of_version=1", ""))
+        .shutDownOutput();
+
+    assertThat(
+            historyRead
+                .handle((result, failure) -> "cancelled")
+                .completeOnTimeout("running", 20, TimeUnit.SECONDS)
+                .join())
+        .as("the read of a half-closed connection")
+        .isEqualTo("running");
   }
 
   @ParameterizedTest

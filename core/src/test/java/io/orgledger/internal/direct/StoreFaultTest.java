@@ -16,6 +16,7 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.StoreAccessSettings;
 import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.api.Timer;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.store.ForwardingObjectStore;
 import io.orgledger.internal.store.InMemoryObjectStore;
 import io.orgledger.internal.store.ObjectNames;
@@ -176,6 +177,65 @@ class StoreFaultTest {
 
     assertThat(scan).succeedsWithin(TIMEOUT);
     assertThat(lengths).containsExactly(VALUE_BYTES + passCount.get() - 2);
+  }
+
+  /** The key has a checkpoint between each read of its head and the first read of a page. */
+  @Test
+  @ExpectedFailure(message = "each of 20 passes")
+  void scansKeyWhosePagesAreRewrittenBeforeTheyAreRead() {
+    List<Map<String, Found>> versions = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      objects.clear();
+      importValue(VALUE_BYTES + count);
+      versions.add(Map.copyOf(objects));
+    }
+    Iterator<Map<String, Found>> newerVersions = versions.iterator();
+    StoreWorkers rewriting =
+        StoreWorkers.open(
+            StoreAccessSettings.DEFAULT,
+            (loop, index) ->
+                new ForwardingObjectStore(new InMemoryObjectStore(objects, loop, 10)) {
+                  @Override
+                  public void get(GetRequest request, Consumer<GetResult> callback) {
+                    if (request.name().startsWith(ObjectNames.PAGE_PREFIX)
+                        && objects.containsKey(request.name())
+                        && newerVersions.hasNext()) {
+                      objects.clear();
+                      objects.putAll(newerVersions.next());
+                    }
+                    super.get(request, callback);
+                  }
+                });
+    List<Integer> lengths = new ArrayList<>();
+
+    try (var reader = new DirectStoreReader(rewriting)) {
+      reader.scanKey("acme", createLengthVisitor(lengths)).join();
+    }
+
+    assertThat(lengths).hasSize(1);
+  }
+
+  private static KeyVisitor createLengthVisitor(List<Integer> lengths) {
+    return new KeyVisitor() {
+      @Override
+      public void onStart(long round, long version, boolean paused, long floorMillis) {
+        lengths.clear();
+      }
+
+      @Override
+      public void onEntry(Entry entry) {
+        lengths.add(entry.value().length);
+      }
+
+      @Override
+      public void onTimer(Timer timer) {}
+
+      @Override
+      public void onOutboxEntry(OutboxEntry entry) {}
+
+      @Override
+      public void onRequest(SavedRequest request) {}
+    };
   }
 
   @Test

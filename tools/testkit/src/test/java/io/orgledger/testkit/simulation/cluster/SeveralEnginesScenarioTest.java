@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LogState;
@@ -57,6 +58,25 @@ class SeveralEnginesScenarioTest {
     }
     assertThat(listHolderLogIds()).hasSize(6);
     assertThat(Scenario.findKeys("b", "a", "c").limit(4)).allMatch(b::holdsKey);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the reductions of the weight")
+  void reducesWeightWhileSecondaryEngineIsBehind() {
+    SimulatedReplica slow = startReplica("a", 2);
+    List.of("b", "c", "d").forEach(name -> startReplica(name, 2));
+    saveToAllKeys(slow);
+
+    for (int count = 0; count < 100; count++) {
+      Runnable endStall = slow.getSecondaryThreads().get(0).stall();
+      scenario.world.runFor(Duration.ofMillis(300));
+      endStall.run();
+      scenario.world.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(slow.getMetric("weight_reductions_total"))
+        .as("the reductions of the weight")
+        .isPositive();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.orgledger.testkit.simulation.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.testkit.simulation.cluster.SimulatedReplica;
 import io.orgledger.testkit.simulation.deploy.FleetSimulation.Phase;
 import java.time.Duration;
@@ -39,6 +40,18 @@ class SlowReplicaFleetTest {
 
     assertThat(slow.getHeldKeyCount()).isGreaterThan(KEYS_PER_REPLICA * 9 / 10);
     assertThat(slow.isReady()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the p99 while the keys move")
+  void keepsP99BelowOneSecondWhileStarvedReplicaShedsKeys() {
+    findWriter().getProcess().setContention(60);
+
+    Phase phase = simulation.runSteadyLoad(Duration.ofSeconds(10));
+
+    assertThat(phase.writes().getAllWrites().getPercentileMillis(99))
+        .as("the p99 while the keys move")
+        .isLessThan(1000);
   }
 
   @Test
