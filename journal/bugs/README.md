@@ -488,6 +488,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The sweeps missed a promoted standby's inbox, and some unsaved large records](fixed/state/sweep-misses-inbox-and-unsaved-record.md)
 - [A change record of over 1 MB whose puts failed stopped all erasures (A28)](fixed/state/failing-large-record-stops-closed-time.md)
 - [Each step of an ingest read large sections again](fixed/state/ingest-rereads-large-sections.md)
+- [An erasure by a timer kept that timer's input](fixed/state/erasing-timer-keeps-input.md)
 - [The inputs in two kinds of records outlasted an erasure](fixed/state/record-inputs-outlast-erasure.md)
 - [A scan of the retained changes omitted those before a gap](fixed/state/scan-omits-records-before-gap.md)
 - [Readers of large changes refused each other](fixed/state/readers-of-large-changes-refuse-each-other.md)

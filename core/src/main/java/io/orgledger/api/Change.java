@@ -24,7 +24,10 @@ public interface Change {
   /** Returns the command's version. */
   int getCommandVersion();
 
-  /** Returns a copy of the command's encoded input; empty for a message or a stale restore. */
+  /**
+   * Returns a copy of the command's encoded input; empty for a message, a stale restore, or a timer
+   * that erases its key.
+   */
   byte[] getInput();
 
   /** Returns the text of the request id; null for a timer, or an id without a text. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.Change;
 import io.orgledger.api.ChangeRange;
+import io.orgledger.api.Codec;
+import io.orgledger.api.Command;
 import io.orgledger.api.Empty;
 import io.orgledger.api.ErrorCodes;
 import io.orgledger.api.PastPoint;
@@ -16,6 +18,7 @@ import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.history.Restoration;
 import io.orgledger.ledger.proto.Transfer;
 import io.orgledger.ledger.proto.TransferRequest;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,9 +27,39 @@ import org.junit.jupiter.api.Test;
 class ErasedRecordTest extends PastReadFixture {
   private static final String MARKER = "erased-marker@example.com";
 
+  private final Command<String, Empty> erase =
+      Command.of(
+          "app.erase",
+          1,
+          Codec.STRING,
+          Codec.EMPTY,
+          (transaction, address) -> {
+            transaction.clearKey();
+            return Empty.INSTANCE;
+          });
+  private final Command<String, Empty> scheduleErasure =
+      Command.of(
+          "app.schedule_erasure",
+          1,
+          Codec.STRING,
+          Codec.EMPTY,
+          (transaction, address) -> {
+            transaction.setTimerAfter("erasure", Duration.ZERO, erase, address);
+            return Empty.INSTANCE;
+          });
+
   @BeforeEach
   void startHolder() {
-    startReplica();
+    startReplica(builder -> builder.addCommand(erase).addCommand(scheduleErasure));
+  }
+
+  @Test
+  void recordsNoInputOfTimerThatErasesKey() {
+    saveCommand(ORG, scheduleErasure, MARKER);
+
+    waitUntil(() -> listChanges(ORG, ChangeRange.RETAINED).stream().anyMatch(Change::isErasure));
+
+    assertThat(listCommandsWithMarker(ORG)).as("the records after the erasure").isEmpty();
   }
 
   @Test

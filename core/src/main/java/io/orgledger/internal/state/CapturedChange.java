@@ -47,6 +47,10 @@ public record CapturedChange(
     /** The library's update of a timer or outbox entry. */
     public static final Origin BOOKKEEPING =
         new Origin("", 0, ByteString.EMPTY, null, ByteString.EMPTY, false);
+
+    Origin withoutInput() {
+      return new Origin(operation, operationVersion, ByteString.EMPTY, request, result, isRejected);
+    }
   }
 
   /** Which writes are captured. */
@@ -81,7 +85,12 @@ public record CapturedChange(
       dropLargestValues(oldValues, oldBytes);
     }
     return new CapturedChange(
-        origin, mutations, Arrays.asList(oldValues), nowMillis, /* precedingWrites= */ null);
+        // A timer's input was stored state, and the record of an erasure outlasts it.
+        origin.request() == null && isErasure(mutations) ? origin.withoutInput() : origin,
+        mutations,
+        Arrays.asList(oldValues),
+        nowMillis,
+        /* precedingWrites= */ null);
   }
 
   CapturedChange withPrecedingWrites(LoggedWrites writes) {
