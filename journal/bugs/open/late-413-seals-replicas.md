@@ -18,7 +18,11 @@ Its parts are stored one at a time, so its writes wait for an upload of each. A 
 lowered after a probe also ends one log. Not built: probing by the sum of a key's unspilled writes, and delaying a write while that sum exceeds the limit. On a store without
 a limit, every new peak of that sum would then stall the key's writes for an upload of its size.
 
+**Roots are not split either.** Another tester, a model, sent 20 KB a second to each of 150 organizations behind a limit of 1 MiB. A root has all unarchived change records, so it was refused, with 10 to 18 seals in 12 s.
+A sealed root also has the fenced stream batches, and had up to 3.6 MB, so up to all keys stayed unavailable, also after a restart, until the limit was removed. No write was lost, and 0.3.0 does the same.
+No fix was tried: a seal that spills its batches changes rule 16, and interval objects, slots and history files were refused too.
+
 **Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](../fixed/store/size-probe-rejects-fitting-write.md)
 follows a refusal. On a very slow store, the probe adds to [the round trips of the placeholder](../../decisions/commit/late-put-after-erasure.md#cost), and that first write can time out.
 
-**Tests.** `SizeLimitTest` and `RefusedSpillScenarioTest`, whose `savesConcurrentWritesOfOneKeyThatTogetherExceedTheLimit` is an expected failure.
+**Tests.** `SizeLimitTest` and `RefusedSpillScenarioTest`, whose `savesConcurrentWritesOfOneKeyThatTogetherExceedTheLimit` and `savesSmallWritesThatTogetherExceedTheLimitInOneRoot` are expected failures.

@@ -93,6 +93,17 @@ class RefusedSpillScenarioTest {
     assertThat(holder.getLogId()).as("log after the refusals").isEqualTo(logId);
   }
 
+  @Test
+  @ExpectedFailure(message = "writes after the refusal of a root")
+  void savesSmallWritesThatTogetherExceedTheLimitInOneRoot() {
+    scenario.store.setFaultSelector(
+        request -> request.body().size() > 32 << 10 ? StoreFault.REFUSE_SIZE : StoreFault.NONE);
+    submitWrites(KEYS, /* entryIndex= */ 0, /* valueBytes= */ 2_000);
+    scenario.world.runFor(Scenario.TIMEOUT);
+
+    assertThat(calls).as("writes after the refusal of a root").allMatch(Call::isAcknowledged);
+  }
+
   /** Submits a small and a large write for each key, and runs until a spill is refused. */
   private void startSplitSpill() {
     submitWrites(KEYS, /* entryIndex= */ 0, /* valueBytes= */ 100);
