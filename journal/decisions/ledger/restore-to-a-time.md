@@ -56,7 +56,7 @@ Nothing records which invoice replaces a voided one, and reopening the voided on
 
 Undoing an earlier restore can bring back a removed invoice, which has the same risk. Across a charge, that is refused: the state before that invoice is still a valid target.
 
-A late event of a kept invoice [stays out of a removed one](../../bugs/fixed/ledger/resent-late-event-changes-invoice.md), in any order of the repeated writes.
+A late event of a kept invoice [stays out of a removed one](../../bugs/fixed/ledger/resent-late-event-changes-invoice.md), in any order of the repeated writes: the restore stores the undone moves, which are [replayed for each repeated event](../../bugs/fixed/ledger/resent-usage-without-version.md).
 
 ## Undone job edits
 

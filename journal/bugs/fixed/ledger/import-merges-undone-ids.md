@@ -9,4 +9,4 @@ An event that two restores had undone was also billed again beside its kept invo
 
 **Fix.** It keeps all undone records, and the latest of the others.
 
-**Test.** `RestoredRequestTest.countsRetryOnceAfterImportIfOnlyItsResendIsUndone`.
+**Tests.** `RestoredRequestTest.countsRetryOnceAfterImportIfOnlyItsResendIsUndone` and `billsEventOfKeptInvoiceOnceIfTwoRestoresUndidItBeforeImport`.

@@ -6,6 +6,6 @@ Found by an independent tester, a model, on real processes.
 
 **Cause.** A regression of [this fix](resent-event-is-billed-again.md). A run has no request id, so `ResentUsage` treated every run as a repetition.
 
-**Fix.** A run stays in its slot unless the kept line has an undone quantity that is neither resent nor credited. While it has one, [the assumption remains](../../open/resent-usage-without-version.md).
+**Fix.** A run stays in its slot unless the kept line has an undone quantity that is neither resent nor credited. The [recorded versions of the runs](resent-usage-without-version.md) have replaced that rule.
 
 **Test.** `RestorationTest.runOfNewEventJobStaysInItsPeriodAfterRestore`.

@@ -3,6 +3,7 @@ package io.orgledger.ledger;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.orgledger.api.Change;
 import io.orgledger.api.ChangeRange;
 import io.orgledger.api.Codec;
@@ -16,6 +17,7 @@ import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.history.Restoration;
+import io.orgledger.ledger.proto.RestoreRequest;
 import io.orgledger.ledger.proto.Transfer;
 import io.orgledger.ledger.proto.TransferRequest;
 import java.time.Duration;
@@ -71,7 +73,12 @@ class ErasedRecordTest extends PastReadFixture {
 
     saveCommand(ORG, Organizations.ERASE, Empty.INSTANCE);
     WriteResult<Long> restore =
-        submitWrite(Write.of(ORG, RequestId.random(), Restoration.COMMAND, plan.content()));
+        submitWrite(
+            Write.of(
+                ORG,
+                RequestId.random(),
+                Restoration.COMMAND,
+                RestoreRequest.newBuilder().setPlan(ByteString.copyFrom(plan.content())).build()));
 
     assertThat(restore.errorCode()).isEqualTo(ErrorCodes.STALE_PLAN);
     assertThat(listCommandsWithMarker(ORG)).as("the records after the erasure").isEmpty();

@@ -23,7 +23,6 @@ import io.orgledger.api.SavedRequest;
 import io.orgledger.api.Timer;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transactions;
 import io.orgledger.ledger.history.Difference;
 import io.orgledger.ledger.history.EventFilter;
@@ -560,7 +559,6 @@ class RestorationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "but was: 1500L")
   void repeatedInvoiceOmitsBackdatedJobRunOfKeptInvoice() {
     long version = sendPeriodEvent("first", 1000, 1);
     runCommand(Invoices.CREATE, createPeriodRequest(1, false));
@@ -578,7 +576,6 @@ class RestorationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "but was: 1500L")
   void repeatedInvoiceOmitsResentEventOfKeptInvoiceFromFeatureLevel3() {
     cluster.setFeatureLevel(3);
     long version = sendPeriodEvent("first", 1000, 1);
@@ -593,6 +590,55 @@ class RestorationTest {
 
     assertThat(runCommand(Invoices.CREATE, createPeriodRequest(1, false)).getTotal())
         .isEqualTo(1000);
+  }
+
+  @Test
+  void runOfNewEventJobStaysInItsPeriodBesideNegativeSum() {
+    long version = sendPeriodEvent("second", 1000, 2);
+    sendPeriodEvent("undone", 30, 2);
+    billPaidPeriod(2);
+    restoreVersion(version);
+
+    runEventJob();
+
+    assertThat(runCommand(Invoices.CREATE, createPeriodRequest(1, false)).getTotal())
+        .isEqualTo(500);
+  }
+
+  @Test
+  void eventOfTwoInvoicesThatOneRestoreKeepsOffsetsNegativeSumOfNewerOne() {
+    sendPeriodEvent("first", 1, 1);
+    long version = sendPeriodEvent("second", 1000, 2);
+    sendPeriodEvent("undone", 500, 1);
+    billPaidPeriod(1);
+    restoreVersion(version);
+    runCommand(Invoices.CREATE, createPeriodRequest(2, false));
+    sendPeriodEvent("undone", 500, 1);
+    sendPeriodEvent("third", 30, 3);
+    billPaidPeriod(3);
+
+    restoreVersion(version);
+    sendPeriodEvent("undone", 500, 1);
+
+    assertThat(runCommand(Invoices.CREATE, createPeriodRequest(2, false)).getTotal())
+        .isEqualTo(500);
+  }
+
+  @Test
+  void refusesUndoneTargetIfLaterInvoiceWithUsageIsPaid() {
+    sendPeriodEvent("first", 1, 1);
+    long version = sendPeriodEvent("undone", 500, 1);
+    restoreVersion(1);
+    runCommand(Invoices.CREATE, createPeriodRequest(1, false));
+    sendPeriodEvent("undone", 500, 1);
+    billPaidPeriod(2);
+
+    assertThatThrownBy(
+            () -> Restoration.previewRestore(history, ORG, PastPoint.ofVersion(version)).join())
+        .hasMessageContaining("\"period-2\", whose usage in the target is not known");
+    assertThatThrownBy(() -> restoreVersion(version))
+        .hasMessageContaining("\"period-2\", whose usage in the target is not known");
+    assertThat(readUsage()).containsExactly(501L, 0L);
   }
 
   @Test

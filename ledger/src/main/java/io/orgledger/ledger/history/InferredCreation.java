@@ -39,7 +39,7 @@ final class InferredCreation {
   /** The changes of the selected meters' entries, and of their returned sums, by local name. */
   private final Map<String, EntryChange> entries = new HashMap<>();
 
-  private InferredCreation(Invoice invoice, Change creation, Set<String> meters) {
+  InferredCreation(Invoice invoice, Change creation, Set<String> meters) {
     this.invoice = invoice;
     version = creation.getVersion();
     lines = Invoices.getUsageSums(invoice);

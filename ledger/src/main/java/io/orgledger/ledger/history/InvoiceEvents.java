@@ -136,7 +136,7 @@ final class InvoiceEvents {
         new Candidates(
             ScanContext.ofView(view),
             sums.keySet().stream()
-                .anyMatch(name -> view.get(EntryNames.UNDONE_PERIODS_PREFIX + name) != null),
+                .anyMatch(name -> view.get(EntryNames.UNDONE_MOVES_PREFIX + name) != null),
             target.getNumber(),
             sums,
             new ArrayList<>(),

@@ -17,11 +17,15 @@ import io.orgledger.api.RequestId;
 import io.orgledger.api.RestorePlan;
 import io.orgledger.api.StateView;
 import io.orgledger.api.Transaction;
+import io.orgledger.api.UndoneVersions;
 import io.orgledger.api.Write;
 import io.orgledger.api.WriteResult;
 import io.orgledger.ledger.invoice.CollectedInvoices;
+import io.orgledger.ledger.invoice.UndoneMoveRecorder;
 import io.orgledger.ledger.job.JobRestores;
 import io.orgledger.ledger.proto.Invoice;
+import io.orgledger.ledger.proto.RestoreRequest;
+import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
 import io.orgledger.ledger.value.IdempotencyKeys;
 import io.orgledger.ledger.value.Rejections;
@@ -49,12 +53,18 @@ public record Restoration(
     List<Invoice> keptInvoices,
     boolean isPaused) {
   /**
-   * Applies the content of a {@link RestorePlan}. It pauses the organization if it changes a job,
-   * whose runs since the target are then due again. Returns 1 if the organization is paused. A
-   * holder of release 0.3.0, which keeps fewer invoices, has version 1 and so refuses it.
+   * Applies a {@link RestorePlan}. It pauses the organization if it changes a job, whose runs since
+   * the target are then due again. Returns 1 if the organization is paused. A holder of release
+   * 0.3.0, which keeps fewer invoices, has version 1 and so refuses it.
    */
-  public static final Command<byte[], Long> COMMAND =
-      newCommand("org.restore", 2, Codec.BYTES, Codec.LONG, Restoration::applyPlan).asAdminOnly();
+  public static final Command<RestoreRequest, Long> COMMAND =
+      newCommand(
+              "org.restore",
+              2,
+              Codecs.of(RestoreRequest::parseFrom),
+              Codec.LONG,
+              Restoration::applyPlan)
+          .asAdminOnly();
 
   /**
    * A later holder of an earlier release would ignore the {@link JobRestores} marks, and free the
@@ -78,7 +88,10 @@ public record Restoration(
       HistoryReader history, String org, PastPoint point) {
     return history
         .planRestore(org, PastStates.addAbsenceRule(point))
-        .thenCompose(plan -> describePlan(history, org, plan));
+        .thenCompose(
+            plan ->
+                createRequest(plan, new UndoneWriteScan(history, org))
+                    .thenCompose(request -> describePlan(history, org, plan)));
   }
 
   /**
@@ -88,11 +101,22 @@ public record Restoration(
    */
   public static CompletableFuture<Restoration> restoreOrganization(
       HistoryReader history, Submitter submitter, String org, PastPoint point) {
-    return attemptRestore(history, submitter, org, PastStates.addAbsenceRule(point), 1);
+    return attemptRestore(
+        history,
+        submitter,
+        org,
+        PastStates.addAbsenceRule(point),
+        new UndoneWriteScan(history, org),
+        1);
   }
 
   private static CompletableFuture<Restoration> attemptRestore(
-      HistoryReader history, Submitter submitter, String org, PastPoint point, int attemptNumber) {
+      HistoryReader history,
+      Submitter submitter,
+      String org,
+      PastPoint point,
+      UndoneWriteScan scan,
+      int attemptNumber) {
     return history
         .planRestore(org, point)
         .thenCompose(
@@ -102,7 +126,7 @@ public record Restoration(
                         preview ->
                             preview.undoneCount == 0
                                 ? CompletableFuture.completedFuture(preview)
-                                : submitPlan(submitter, org, plan)
+                                : submitPlan(submitter, org, plan, scan)
                                     .thenCompose(
                                         result ->
                                             result.errorCode().equals(ErrorCodes.STALE_PLAN)
@@ -112,17 +136,25 @@ public record Restoration(
                                                     submitter,
                                                     org,
                                                     point,
+                                                    scan,
                                                     attemptNumber + 1)
                                                 : CompletableFuture.completedFuture(
                                                     addResult(preview, result)))));
   }
 
   private static CompletableFuture<WriteResult<Long>> submitPlan(
-      Submitter submitter, String org, RestorePlan plan) {
+      Submitter submitter, String org, RestorePlan plan, UndoneWriteScan scan) {
     RequestId id =
         IdempotencyKeys.toRequestId(
             "restore-" + plan.current().version() + "-to-" + plan.targetVersion());
-    return submitter.submitWrite(Write.of(org, id, COMMAND, plan.content()));
+    return createRequest(plan, scan)
+        .thenCompose(request -> submitter.submitWrite(Write.of(org, id, COMMAND, request)));
+  }
+
+  private static CompletableFuture<RestoreRequest> createRequest(
+      RestorePlan plan, UndoneWriteScan scan) {
+    Difference difference = Difference.ofEntries(plan.entries());
+    return scan.createRequest(plan, difference, selectInvoices(difference).listInsertedInvoices());
   }
 
   private static Restoration addResult(Restoration preview, WriteResult<Long> result) {
@@ -206,7 +238,7 @@ public record Restoration(
     return completed;
   }
 
-  private static long applyPlan(Transaction transaction, byte[] planContent) {
+  private static long applyPlan(Transaction transaction, RestoreRequest request) {
     if (transaction.getFeatureLevel() < MIN_FEATURE_LEVEL) {
       throw new RejectedException(
           Rejections.INVALID_STATUS,
@@ -214,7 +246,8 @@ public record Restoration(
               .formatted(MIN_FEATURE_LEVEL, transaction.getFeatureLevel()));
     }
     List<Long> counters = KEPT_COUNTERS.stream().map(transaction::getLong).toList();
-    List<EntryChange> changes = transaction.applyRestore(planContent);
+    UndoneVersions formerUndone = transaction.getUndoneVersions();
+    List<EntryChange> changes = transaction.applyRestore(request.getPlan().toByteArray());
     Difference difference = Difference.ofEntries(addJobEntries(transaction, changes));
     for (int index = 0; index < counters.size(); index++) {
       if (transaction.getLong(KEPT_COUNTERS.get(index)) != counters.get(index)) {
@@ -230,7 +263,10 @@ public record Restoration(
         .jobs()
         .forEach(
             job -> JobRestores.markEditedJob(transaction, job.name(), job.before(), job.after()));
-    selectInvoices(difference).keepInvoices(transaction, changes);
+    CollectedInvoices invoices = selectInvoices(difference);
+    UndoneMoveRecorder.recordMoves(
+        transaction, request, changes, formerUndone, invoices.listInsertedInvoices());
+    invoices.keepInvoices(transaction, changes);
     if (!difference.jobs().isEmpty()) {
       transaction.setPaused(true);
     }

@@ -92,24 +92,30 @@ public final class CollectedInvoices {
         .build();
   }
 
+  /** Returns the kept invoices that the target lacks, oldest first. */
+  public List<Invoice> listInsertedInvoices() {
+    return changes.stream()
+        .filter(change -> change.past == null && isKept(change))
+        .map(Change::current)
+        .toList();
+  }
+
   /** Stores the kept invoices again in the restored state, with their runs and their usage. */
   public void keepInvoices(Transaction transaction, List<EntryChange> entries) {
-    List<Invoice> inserted = new ArrayList<>();
     List<Invoice> removed = new ArrayList<>();
     for (Change change : changes) {
       if (isKept(change)) {
         storeInvoice(transaction, change);
-      }
-      if (change.past == null) {
-        (isKept(change) ? inserted : removed).add(change.current);
+      } else if (change.past == null) {
+        removed.add(change.current);
       }
     }
     removed.forEach(invoice -> JobRestores.markJobOfInvoice(transaction, invoice));
     var periods = new RemovedPeriods(transaction, entries);
     List<Invoice> earlierRemoved = periods.listEarlierRemoved();
     removed.addAll(earlierRemoved);
-    billUsage(transaction, removed, earlierRemoved, periods);
-    periods.storePeriods(inserted, removed);
+    billUsage(transaction, removed, earlierRemoved);
+    periods.storePeriods(listInsertedInvoices(), removed);
   }
 
   private static void storeInvoice(Transaction transaction, Change change) {
@@ -135,10 +141,7 @@ public final class CollectedInvoices {
   }
 
   private void billUsage(
-      Transaction transaction,
-      List<Invoice> removed,
-      List<Invoice> earlierRemoved,
-      RemovedPeriods periods) {
+      Transaction transaction, List<Invoice> removed, List<Invoice> earlierRemoved) {
     var usage = new RestoredUsage(transaction);
     List<Step> steps = new ArrayList<>();
     for (Invoice invoice : removed) {
@@ -171,7 +174,6 @@ public final class CollectedInvoices {
               () -> {
                 List<UsageMove.Meter> meters = usage.takeLines(lines);
                 UsageMoves.recordMove(transaction, current, UsageMove.Kind.KIND_RESTORE, meters);
-                periods.addDifferences(current.getNumber(), meters);
               };
           steps.add(new Step(current.getNumber(), false, take));
         }

@@ -51,8 +51,8 @@ public final class EntryNames {
   /** See {@link #ofUsageMove}. */
   public static final String USAGE_MOVE_PREFIX = "ow";
 
-  /** Followed by a meter. The value is an {@code UndonePeriods}. */
-  public static final String UNDONE_PERIODS_PREFIX = "ox";
+  /** Followed by a meter. The value is an {@code UndoneMoves}. */
+  public static final String UNDONE_MOVES_PREFIX = "ox";
 
   /** Followed by an index in 8 hexadecimal digits. The value is an {@code IncludedEvents}. */
   public static final String INCLUDED_EVENTS_PREFIX = "oz";
@@ -76,6 +76,7 @@ public final class EntryNames {
   private static final String PERIOD_ID_PREFIX = "oi";
   private static final String MATCHED_RUN_COUNT_PREFIX = "or";
   private static final String JOB_RESTORE_PREFIX = "ou";
+  private static final String TIMER_WRITES_PREFIX = "ot";
   private static final HexFormat HEX = HexFormat.of();
 
   private EntryNames() {}
@@ -137,6 +138,11 @@ public final class EntryNames {
   /** Names a {@code UsageMove}. */
   public static String ofUsageMove(long version, long invoiceNumber, int kind) {
     return USAGE_MOVE_PREFIX + HEX.toHexDigits(version) + HEX.toHexDigits(invoiceNumber) + kind;
+  }
+
+  /** Names the {@code TimerWrites} of one day. Timers with equal hash codes share the entry. */
+  public static String ofTimerWrites(String timerId, int day) {
+    return TIMER_WRITES_PREFIX + HEX.toHexDigits(timerId.hashCode()) + HEX.toHexDigits(day);
   }
 
   /** Names an invoice that a restore has removed before a kept one. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.orgledger.api.Codec;
 import io.orgledger.api.EntryChange;
 import io.orgledger.api.ImportTransaction;
+import io.orgledger.api.Timer;
 import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.IncludedEvents;
 import io.orgledger.ledger.proto.IncludedEvents.Event;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the events of an application's own command into its change record. The meters' entries show
@@ -42,7 +44,10 @@ public final class IncludedUsage {
     }
     IncludedEvents first = transaction.get(getName(0), CODEC);
     if (first == null || first.getVersion() != transaction.getVersion()) {
-      first = IncludedEvents.newBuilder().setVersion(transaction.getVersion()).build();
+      IncludedEvents.Builder header =
+          IncludedEvents.newBuilder().setVersion(transaction.getVersion());
+      Timer timer = transaction.getFiredTimer();
+      first = (timer == null ? header : header.setTimerId(timer.id())).build();
     }
     int index = first.getEventCount();
     transaction.put(getName(0), CODEC, first.toBuilder().setEventCount(index + 1).build());
@@ -73,6 +78,19 @@ public final class IncludedUsage {
       }
     }
     return events;
+  }
+
+  /** Returns the timer whose write has recorded events in {@code entries}, or null. */
+  public static @Nullable String findTimerId(List<EntryChange> entries) {
+    String name = NAMESPACE.qualifyName(getName(0));
+    for (EntryChange entry : entries) {
+      byte[] value = entry.newValue();
+      if (value != null && entry.name().equals(name)) {
+        IncludedEvents first = CODEC.decode(value);
+        return first.hasTimerId() ? first.getTimerId() : null;
+      }
+    }
+    return null;
   }
 
   private static String getName(int entryIndex) {

@@ -86,7 +86,8 @@ public final class RestoredUsage {
                   line.fromMillis(), reservedMillisByMeter.getOrDefault(meter, Long.MIN_VALUE));
           UsageSplit split = takeStoredSums(meter, startMillis, line.latestMillis() + 1);
           BigDecimal difference = split.getBillable().quantity().subtract(line.quantity());
-          for (UsageSum sum : takeVoidedSums(meter, line)) {
+          List<UsageSum> voidedSums = takeVoidedSums(meter, line);
+          for (UsageSum sum : voidedSums) {
             difference = difference.add(sum.quantity());
           }
           long differenceMillis = Math.max(line.latestMillis(), findRemovedPeriodEnd(meter));
@@ -99,6 +100,7 @@ public final class RestoredUsage {
                   .describeEvents(meter)
                   .setSumsStartMillis(startMillis)
                   .setDifferenceMillis(differenceMillis)
+                  .addAllVoidedMillis(voidedSums.stream().map(UsageSum::latestMillis).toList())
                   .setDifference(difference.toPlainString())
                   .build());
         });
