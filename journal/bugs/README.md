@@ -4,10 +4,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 ## Open
 
-- [A later rejection hides a write that a restore has brought back (open)](open/rejection-hides-restored-write.md)
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A step of a clock delays jobs (open)](open/clock-step-delays-jobs.md)
-- [Repeated usage is billed again if its order among the invoices is unknown (open)](open/resent-usage-without-version.md)
 - [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
@@ -78,6 +76,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A restart of a partition's maintainer delayed an erasure by over 6 minutes](fixed/commit/new-maintainer-misses-pending-erasure.md)
 - [The write p99 doubled for periods of seconds](fixed/commit/periods-of-stream-fallbacks.md)
 - [A debit that had got 409 or 422 was applied after a restore](fixed/commit/rejected-debit-applies-after-restore.md)
+- [A later rejection hid a write that a restore had brought back](fixed/commit/rejection-hides-restored-write.md)
 - [A replica that could not open its log blocked every erasure](fixed/commit/rejoining-replica-blocks-erasure.md)
 - [A full survivor trimmed unchanged logs repeatedly](fixed/commit/repeated-trims-of-unchanged-log.md)
 - [Each new recoverer restarted the wait before a trim](fixed/commit/restart-postpones-trim.md)
@@ -159,6 +158,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [After a restore and an import, a resent event was billed again](fixed/ledger/export-omits-undone-events.md)
 - [A rejection before an import hid the first invoice's events](fixed/ledger/rejection-before-import-hides-events.md)
 - [An import kept an undone record of an id in place of its live one](fixed/ledger/import-merges-undone-ids.md)
+- [Repeated usage was billed again if its order among the invoices was unknown](fixed/ledger/resent-usage-without-version.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Empty;
 import io.orgledger.api.Outbox;
 import io.orgledger.api.Replica;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.proto.CollectionAnswer;
 import io.orgledger.ledger.proto.CollectionResult;
 import io.orgledger.ledger.proto.Webhook;
@@ -21,6 +20,8 @@ import java.util.concurrent.CompletionStage;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that a client has prepared or sent before the restore of an export. */
 @Tag("slow")
@@ -160,7 +161,6 @@ class RestoredRequestTest extends RestoreFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "error code of the retry")
   void answersRetryOfAppliedDebitWhoseResendWasRejected() throws Exception {
     source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
     String body = "{'operations':[{'type':'add','name':'credit','amount':%d,'min':0}]}";
@@ -176,6 +176,53 @@ class RestoredRequestTest extends RestoreFixture {
     JsonNode answer = source.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-70));
 
     assertThat(answer.path("code").asText()).as("error code of the retry").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-70, -71})
+  void importsAppliedDebitBesideRejectedResend(int resentAmount) throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    String body = "{'operations':[{'type':'add','name':'credit','amount':%d,'min':0}]}";
+    source.requestJson("POST", TRANSACTIONS_PATH, "first", body.formatted(10));
+    source.requestJson("POST", TRANSACTIONS_PATH, "second", body.formatted(90));
+    source.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-70));
+    restoreSource(1);
+    source.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(resentAmount));
+    restoreSource(3);
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    JsonNode answer = target.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-70));
+    JsonNode other = target.requestJson("POST", TRANSACTIONS_PATH, "debit", body.formatted(-71));
+
+    assertThat(answer.path("code").asText()).as("error code of the retry").isEmpty();
+    assertThat(other.path("code").asText())
+        .isEqualTo(resentAmount == -71 ? "condition_failed" : "id_conflict");
+    assertThat(target.requestJson("GET", "/v1/orgs/acme/entries/credit", "").path("value").asInt())
+        .isEqualTo(30);
+  }
+
+  @Test
+  void billsEventOfKeptInvoiceOnceIfTwoRestoresUndidItBeforeImport() throws Exception {
+    source.startReplica(DECLINING_PROVIDER, Replica.newBuilder().setAdminToken(ADMIN_TOKEN));
+    sendEvent(source, "first", 1000, 0);
+    createUsageInvoice(source, 1);
+    sendEvent(source, "late", 500, 0);
+    sendEvent(source, "next", 30, 1);
+    createUsageInvoice(source, 2);
+    source.requestJson("POST", "/v1/orgs/acme/invoices/i2/pay", "pay", "");
+    restoreSource(1);
+    sendEvent(source, "late", 500, 0);
+    // The version of the first restore.
+    restoreSource(7);
+    exportSource();
+    expectJson(0, importBackup());
+    target.startReplica();
+
+    sendEvent(target, "late", 500, 0);
+
+    assertThat(createUsageInvoice(target, 1).required("total").asInt()).isEqualTo(1000);
   }
 
   private void restoreSource(int version) throws Exception {

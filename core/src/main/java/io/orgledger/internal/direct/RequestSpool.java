@@ -174,7 +174,7 @@ final class RequestSpool implements ImportedState.SortedRequests {
       StoredRequest latest = null;
       while (!cursors.isEmpty() && ID_ORDER.compare(first, cursors.element().request()) == 0) {
         StoredRequest request = removeFirst();
-        if (!request.rejected() && undone.containsVersion(request.version())) {
+        if (undone.containsVersion(request.version())) {
           selected.put(request.version(), request);
         } else if (latest == null || request.version() > latest.version()) {
           latest = request;

@@ -103,7 +103,7 @@ public final class ImportedState extends StateTransaction implements ImportTrans
   /**
    * Request ids by ascending timestamp. An id can be saved again after its window: of those with
    * the same timestamp, it returns only the latest write, which is the one that a retry must match,
-   * and beside it all writes that restores have undone.
+   * and beside it all records of undone versions.
    */
   public interface SortedRequests extends Iterable<StoredRequest> {
     void add(StoredRequest request);

@@ -82,7 +82,10 @@ public final class IdBuffer {
       if (((slots[slot] ^ hash) & ~mask) == 0 && records.hasId(index, idHigh, idLow)) {
         match =
             IdMatcher.selectMatch(
-                request, match, IdMatcher.filterUndone(request, records.get(index), isUndone));
+                request,
+                match,
+                IdMatcher.filterUndone(request, records.get(index), isUndone),
+                isUndone);
       }
     }
     return match;

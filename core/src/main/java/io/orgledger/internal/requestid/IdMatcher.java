@@ -18,13 +18,23 @@ final class IdMatcher {
 
   private IdMatcher() {}
 
-  /** Returns the record that is more like {@code request}, or else the later one. */
+  /**
+   * Returns the record that is more like {@code request}, or else the later one. An undone
+   * rejection is the last choice, since its restore may have brought back an earlier write.
+   */
   static IdRecords.@Nullable Match selectMatch(
-      Request request, IdRecords.@Nullable Match first, IdRecords.@Nullable Match second) {
+      Request request,
+      IdRecords.@Nullable Match first,
+      IdRecords.@Nullable Match second,
+      LongPredicate isUndone) {
     if (first == null || second == null) {
       return first == null ? second : first;
     }
     int order = Integer.compare(computeRank(request, first), computeRank(request, second));
+    if (order == 0) {
+      order =
+          Boolean.compare(isUndoneRejection(second, isUndone), isUndoneRejection(first, isUndone));
+    }
     return order > 0 || (order == 0 && first.request().version() > second.request().version())
         ? first
         : second;
@@ -46,8 +56,14 @@ final class IdMatcher {
   }
 
   /** Returns whether no older record can be a better match. */
-  static boolean isExact(Request request, IdRecords.@Nullable Match match) {
-    return match != null && computeRank(request, match) == SAME_HASH_AND_TIMESTAMP;
+  static boolean isExact(Request request, IdRecords.@Nullable Match match, LongPredicate isUndone) {
+    return match != null
+        && computeRank(request, match) == SAME_HASH_AND_TIMESTAMP
+        && !isUndoneRejection(match, isUndone);
+  }
+
+  private static boolean isUndoneRejection(IdRecords.Match match, LongPredicate isUndone) {
+    return match.request().rejected() && isUndone.test(match.request().version());
   }
 
   /** Of an id that was imported without its content, only the timestamp can be compared. */

@@ -92,8 +92,10 @@ public final class IdReader {
     IdRecords.Match match = null;
     if (!IdWindows.isPastGracePeriod(timestampMillis, nowMillis)) {
       match = buffer.find(request, isUndone);
-      if (!IdMatcher.isExact(request, match)) {
-        match = IdMatcher.selectMatch(request, match, findInRuns(request, timestampMillis, pins));
+      if (!IdMatcher.isExact(request, match, isUndone)) {
+        match =
+            IdMatcher.selectMatch(
+                request, match, findInRuns(request, timestampMillis, pins), isUndone);
       }
     }
     if (match != null && (match.late() || !IdWindows.isTooOld(timestampMillis, nowMillis))) {
@@ -137,7 +139,9 @@ public final class IdReader {
     // A miss does not end the search, so that the filters of all runs load in parallel.
     boolean missed = false;
     int runCount = mayBeRecent ? runs.size() : recentRuns.firstRunIndex;
-    for (int index = runCount - 1; index >= 0 && !IdMatcher.isExact(request, match); index--) {
+    for (int index = runCount - 1;
+        index >= 0 && !IdMatcher.isExact(request, match, isUndone);
+        index--) {
       IdRun run = runs.get(index);
       boolean isRecent = index >= recentRuns.firstRunIndex;
       if (!isRecent && !IdWindows.coversTimestamp(run, timestampMillis)) {
@@ -148,7 +152,7 @@ public final class IdReader {
       try {
         match =
             IdMatcher.selectMatch(
-                request, match, findInPage(address, isRecent, sortKey, request, pins));
+                request, match, findInPage(address, isRecent, sortKey, request, pins), isUndone);
       } catch (PageMissException e) {
         missed = true;
       }
@@ -202,7 +206,10 @@ public final class IdReader {
         if (records.hasId(index, request.getIdHigh(), request.getIdLow())) {
           match =
               IdMatcher.selectMatch(
-                  request, match, IdMatcher.filterUndone(request, records.get(index), isUndone));
+                  request,
+                  match,
+                  IdMatcher.filterUndone(request, records.get(index), isUndone),
+                  isUndone);
         }
       }
       candidate = filter.findCandidate(sortKey, filter.getBlockStart(block + 1));
