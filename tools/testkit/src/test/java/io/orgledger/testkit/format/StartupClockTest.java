@@ -2,10 +2,13 @@ package io.orgledger.testkit.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.api.Command;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.ledger.invoice.Invoices;
 import io.orgledger.ledger.job.Jobs;
+import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceRequest;
 import io.orgledger.ledger.proto.JobDefinition;
 import io.orgledger.testkit.simulation.cluster.ClusterSettings;
@@ -69,6 +72,24 @@ class StartupClockTest {
         .isEqualTo(Status.STATUS_UNAVAILABLE);
     bucket.world.getStore().jumpClock(Duration.ofDays(-storeDays));
     assertThat(submitWrite("invoice", Invoices.CREATE, invoice)).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @Test
+  @ExpectedFailure(message = "time of the invoice")
+  void storesHostTimeWhileStoreClockIsBehindWithinMaxSkew() throws InvalidProtocolBufferException {
+    bucket.world.getStore().jumpClock(Duration.ofMinutes(-10));
+    restartReplica(Duration.ZERO, Duration.ZERO);
+    long startMillis = replica.getProcess().getWallMillis();
+    var invoice = InvoiceRequest.newBuilder().setId("i").setCurrency("USD").build();
+
+    var response =
+        bucket.submitRequest(
+            replica, GoldenLedger.createWrite("acme", "invoice", Invoices.CREATE, invoice));
+
+    assertThat(response.getStatus()).isEqualTo(Status.STATUS_SAVED);
+    long createdMillis = Invoice.parseFrom(response.getResult()).getCreatedAtMillis();
+    assertThat(createdMillis).isPositive();
+    assertThat(createdMillis).as("time of the invoice").isGreaterThanOrEqualTo(startMillis);
   }
 
   private void restartReplica(Duration stopDuration, Duration wallOffset) {

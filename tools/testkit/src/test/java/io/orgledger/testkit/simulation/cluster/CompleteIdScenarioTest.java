@@ -4,6 +4,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.Response;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.FeatureLevel;
@@ -112,6 +113,24 @@ class CompleteIdScenarioTest {
 
     assertThat(first.isDone()).isFalse();
     assertThat(scenario.waitForResponse(first).getStatus()).isEqualTo(Status.STATUS_SAVED);
+  }
+
+  @Test
+  @ExpectedFailure(message = "status of the first submission")
+  void successorAnswersResendAsSavedAtLevel2() {
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+    SimulatedReplica a = scenario.startReplica("a");
+    SimulatedReplica b = scenario.startReplica("b");
+    scenario.saveWrites(b, 1);
+    setAnswersDropped(true);
+    Call first = scenario.submitWrite(b);
+    scenario.waitUntil(() -> scenario.audit.getSavedVersion(KEY) == 2);
+
+    a.drain(TIMEOUT);
+
+    assertThat(scenario.waitForResponse(first).getStatus())
+        .as("status of the first submission")
+        .isEqualTo(Status.STATUS_SAVED);
   }
 
   private void setAnswersDropped(boolean isDropped) {

@@ -6,6 +6,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orgledger.api.ErrorCodes;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.LogState;
 import io.orgledger.internal.proto.Response.Status;
 import io.orgledger.internal.store.FeatureLevel;
@@ -111,6 +112,38 @@ class CreationMarkerScenarioTest {
     Call storeRead = scenario.waitForResponse(scenario.cluster.submitStoreRead(KEY));
     assertThat(storeRead.getResponse().getErrorMessage()).contains(HEAD_NAME);
     assertThat(scenario.store.getObjects()).doesNotContainKey(HEAD_NAME);
+  }
+
+  @Test
+  @ExpectedFailure(message = "stale read of version 0")
+  void refusesDeletedKeyAtLevel2() {
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_2);
+
+    assertReadFailsAfterDeletion(List.of(HEAD_NAME));
+  }
+
+  @Test
+  @ExpectedFailure(message = "stale read of version 0")
+  void refusesKeyWhoseHeadAndMarkerAreDeleted() {
+    assertReadFailsAfterDeletion(List.of(HEAD_NAME, MARKER_NAME));
+  }
+
+  @Test
+  void refusesReadOfKeyWhoseHeadAloneIsDeleted() {
+    assertReadFailsAfterDeletion(List.of(HEAD_NAME));
+  }
+
+  private void assertReadFailsAfterDeletion(List<String> objectNames) {
+    SimulatedReplica a = scenario.startReplica("a");
+    scenario.saveWrites(a, 1);
+    a.drain(TIMEOUT);
+    scenario.waitUntil(() -> !a.getProcess().isAlive());
+    objectNames.forEach(scenario.store.getObjects()::remove);
+    scenario.cluster.allowDamage();
+
+    Call storeRead = scenario.waitForResponse(scenario.cluster.submitStoreRead(KEY));
+
+    assertThat(storeRead.getResponse().getErrorMessage()).contains(HEAD_NAME);
   }
 
   @Test

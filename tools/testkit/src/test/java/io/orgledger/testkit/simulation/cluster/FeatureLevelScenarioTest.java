@@ -7,6 +7,8 @@ import static io.orgledger.testkit.simulation.cluster.SimulatedRelease.RISING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.api.ErrorCodes;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.CorruptObjectException;
 import io.orgledger.internal.store.FeatureLevel;
@@ -83,6 +85,27 @@ class FeatureLevelScenarioTest {
     scenario.saveWrites(b, 1);
     assertThat(b.getLogId()).isEqualTo(logId);
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(4);
+  }
+
+  /** A simulated previous release does not read the cluster object before it joins. */
+  @Test
+  @ExpectedFailure(message = "error code at the late replica")
+  void reportsNoCorruptionAtPreviousReleaseThatJoinsAfterTheRise() {
+    SimulatedReplica b = startReplica("b", RISING);
+    waitForLatestLevel(b);
+    scenario.saveWrites(b, 3);
+    b.drain(Scenario.TIMEOUT);
+    scenario.waitUntil(() -> !b.getProcess().isAlive());
+
+    scenario.cluster.setReleaseSampler(() -> PREVIOUS);
+    SimulatedReplica late = scenario.cluster.startReplica("a", "a");
+    scenario.waitUntil(() -> late.isReady() || !late.getProcess().isAlive());
+
+    if (late.isReady()) {
+      assertThat(scenario.waitForResponse(scenario.submitWrite(late)).getResponse().getErrorCode())
+          .as("error code at the late replica")
+          .isNotEqualTo(ErrorCodes.CORRUPT_STATE);
+    }
   }
 
   @Test

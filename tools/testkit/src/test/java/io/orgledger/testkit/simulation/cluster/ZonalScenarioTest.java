@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.orgledger.api.ChangeRange;
 import io.orgledger.api.HistoryReader;
 import io.orgledger.api.OrgledgerException;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.fsck.BucketChecker;
 import io.orgledger.internal.fsck.Finding;
@@ -220,6 +221,40 @@ class ZonalScenarioTest {
 
     assertThat(getRoot().getState()).isEqualTo(LogState.LOG_STATE_OPEN);
     reconnect.run();
+    scenario.saveWrites(successor, 1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "state of the dead log")
+  void sealsDeadLogWhileListingsOfTwoBucketsFail() {
+    startAttachedGroup();
+    scenario.saveWrites(holder, 3);
+    for (SimulatedStore bucket : List.of(first, second)) {
+      bucket.addRule(
+          request -> request.method() == StoreRequest.Method.LIST, StoreFault.FAIL, Duration.ZERO);
+    }
+
+    killHolderAndWriter();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(getRoot().getState())
+        .as("state of the dead log")
+        .isNotEqualTo(LogState.LOG_STATE_OPEN);
+  }
+
+  /** The first bucket keeps its marker, so its lack of the writes counts. */
+  @Test
+  @ExpectedFailure(message = "rule 16")
+  void keepsSavedWritesIfBothOfTheirBucketsFail() {
+    startAttachedGroup();
+    Map<String, Found> recentData = new TreeMap<>(first.getObjects());
+    dropSegments(third);
+    scenario.saveWrites(holder, 3);
+
+    first.restoreObjects(recentData);
+    disconnectBucket(second);
+    killHolderAndWriter();
+
     scenario.saveWrites(successor, 1);
   }
 
