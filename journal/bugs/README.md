@@ -446,6 +446,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A dominant key lost its pin in a deploy](fixed/ownership/pin-expires-in-deploy.md)
 - [A joiner that was short of CPU never shed keys or requests](fixed/ownership/starved-joiner-never-sheds.md)
 - [The only replica stayed unready after it had shed weight](fixed/ownership/last-replica-stays-unready.md)
+- [A replica stayed unready for minutes in an idle fleet](fixed/ownership/idle-replica-stays-unready.md)
 - [An abandoned head put that landed late left its key without an owner](fixed/ownership/abandoned-head-put-leaves-no-owner.md)
 - [Carried writes of failing keys left a healthy key without an owner](fixed/ownership/carried-writes-block-takeovers.md)
 - [Failing head puts of four keys blocked every large takeover](fixed/ownership/failing-head-puts-block-takeovers.md)

@@ -24,6 +24,7 @@ A replica whose requests fail, or whose clock is wrong, has no capacity to lose,
 A withdrawal has no claim, since it must act within half a second and is undone without a handoff. The backlogs of the ring neighbors stand for claims there.
 
 **Beside release 0.3.0.** It reads a claim as a withdrawal, so it avoids that member, and it passes the claim on as one; the member's own messages correct that for its peers. It reports no share of other processes, so all its load counts as its own. It still seals without asking.
+It also makes no claims, so below feature level 4 no weight falls while over an eighth of the peers are overloaded, as in 0.3.0.
 
 ## Options
 

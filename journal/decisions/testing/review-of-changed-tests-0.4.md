@@ -109,8 +109,6 @@ Another model, which also wrote none of the changes, covered the table above, th
 | --- | --- | --- |
 | `WriterChoiceFleetTest`, a drain (6a508090) | A sum of 32 to 37 roots | The bound of 31 depended on the phase of the periodic roots: 8 of 10 seeds exceeded it before the change. The bound for each replica is derived, and also forbids a fallback |
 | `WriterChoiceFleetTest`, a settled fleet (05f493b9) | A sum of 27 to 32 roots | A log in its own stream deliberately commits every 0.5 s. The new bound is the exact count for one stream, and the test also forbids any new grant |
-| `WeightControllerTest` | Overloaded peers of 0.3.0 | The guard was removed, so such a case would only assert its absence. It costs latency during an upgrade |
-| `GracefulStopTest` (ff2357e3) | A real drain that overruns by less than 12 s outside the engine, as in closing its threads | A bound on real time measures the host. `DrainTimeoutScenarioTest` allows the engine no margin |
 | `IncompleteRecordTest` (39132580) | A large command that takes over 1 s | The same. The test is about change records |
 
 ## Third review
@@ -171,3 +169,16 @@ Most changes follow aced63d0, which removed part of the clock vote because it [r
 
 **One promise is weaker than at 39132580 because the behavior is.** A stored time can err by more than `--max-clock-skew` if [a majority of the clocks is behind](../../bugs/fixed/time/slow-hosts-outvote-corrected-store.md). That has since been fixed, and the promise is that of 0.3.0 again.
 The history's exception for damaged objects covers an erasure, as before, and now also the replacement of a manifest or catalog by its copy.
+
+## Restored since
+
+| Test | Now |
+| --- | --- |
+| `LivenessCheck` | The file of 9454e765. [An idle fleet ends a withdrawal](../../bugs/fixed/ownership/idle-replica-stays-unready.md) |
+| `WeightControllerTest` | The guard is back below feature level 4, with the case of two overloaded peers among eight |
+| `GracefulStopTest` | The bounds of 9454e765, on a stopwatch that omits the time for which the host stalls the process |
+
+The bounds of `WriterChoiceFleetTest`, `FailoverClassLoadingTest` and `WarmUpTest` are those of 9454e765: they were weakened before that release, and stay so.
+
+The vote [no longer narrows the interval](../../bugs/fixed/time/slow-hosts-outvote-corrected-store.md), which changed `ClockVoteScenarioTest`. Two cases with a skew beyond the maximum are expected failures, and three others step by 10 minutes.
+The mutant `drifting-hosts-outvote-the-store` is gone with the majority that it forged.

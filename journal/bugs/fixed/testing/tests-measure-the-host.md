@@ -5,7 +5,7 @@
 | Test | Cause | Now |
 | --- | --- | --- |
 | `FailoverClassLoadingTest` | `bench --fault-target` took one sample of 500 ms, and failed if no replica saved a segment in it. Stopping the emulator for 1 s reproduced that | It takes up to ten samples (`FaultTargetTest`). The test is unchanged, and the run passes with that stop |
-| `GracefulStopTest` | Real drains had margins of 200 and 300 ms | `DrainTimeoutScenarioTest` allows no margin, in virtual time. The real drains keep their other assertions, and must end before the default timeout |
+| `GracefulStopTest` | Real drains had margins of 200 and 300 ms | `DrainTimeoutScenarioTest` allows no margin, in virtual time. The real drains keep their other assertions, and their margins, on a `StallFreeStopwatch` |
 | `OrgledgerClientTest` | Timeouts of 400 and 490 ms, and a [retry at the deadline](../library/client-retries-at-deadline.md) | `ClientTimeoutTest` has those cases in virtual time. The others wait for their event |
 | `BodyWorkersTest` | The order of two threads within 200 ms | An injected clock gives exact pauses, and a blocked pause gives the order |
 | `BenchDeployTest` | A second SIGTERM had to precede the first restart's end | `RollingDeployOverlapTest` forces the overlap with latches. The real run checks that at most two replacements overlap at any time |

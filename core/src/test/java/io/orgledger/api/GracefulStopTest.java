@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The testkit's {@code DrainTimeoutScenarioTest} measures the drains, in virtual time. */
+/** The testkit's {@code DrainTimeoutScenarioTest} also measures drains, in virtual time. */
 @Timeout(60)
 @Tag("slow")
 class GracefulStopTest {
@@ -80,7 +80,7 @@ class GracefulStopTest {
     startAttempt();
     addSuccessor();
 
-    replica.drain(Duration.ofSeconds(3));
+    assertThat(measureDrain(Duration.ofSeconds(3))).isLessThan(Duration.ofMillis(3200));
 
     waitUntil("the second attempt is saved", () -> readStoredSum(cluster, "acme") == 700);
     assertThat(deliveries).extracting(Delivery::attempt).containsExactly(1, 2);
@@ -150,8 +150,7 @@ class GracefulStopTest {
     var blockedQuery = successor.getStoreReader().query("absent", blockingQuery, Empty.INSTANCE);
     blocked.await();
     try {
-      replica.drain(Duration.ofSeconds(1));
-
+      assertThat(measureDrain(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(1300));
       assertThat(blockedQuery).isNotDone();
     } finally {
       release.complete(null);
@@ -161,6 +160,10 @@ class GracefulStopTest {
   private void startAttempt() {
     save(replica, "acme", COLLECT, 700L);
     waitUntil("the first attempt starts", () -> deliveries.size() == 1);
+  }
+
+  private Duration measureDrain(Duration timeout) {
+    return StallFreeStopwatch.measureDuration(() -> replica.drain(timeout));
   }
 
   private Replica addSuccessor() {

@@ -57,6 +57,7 @@ public final class Advertiser {
   private final HotKeySelector hotKeySelector = new HotKeySelector();
   private final LoadClassifier classifier = new LoadClassifier();
   private final StolenTimeDetector stolenTime = new StolenTimeDetector();
+  private final IdleDetector idleness = new IdleDetector();
   private final KeyPins pins = new KeyPins();
   private final WithdrawalController withdrawals = new WithdrawalController();
   private final SealController seals = new SealController();
@@ -92,7 +93,7 @@ public final class Advertiser {
     this.settings = settings;
     this.localMember = localMember;
     this.table = table;
-    observer = new FleetObserver(clock, settings, localMember, table, overlay, links);
+    observer = new FleetObserver(clock, store, settings, localMember, table, overlay, links);
     reductionCount = metrics.getCounter("weight_reductions_total");
     increaseCount = metrics.getCounter("weight_increases_total");
     metrics.setGauge("weight_percent", () -> Math.round(100 * weights.getFraction()));
@@ -224,7 +225,9 @@ public final class Advertiser {
       withdrawIfUseful();
       withdrawals.extendWithdrawal();
     }
+    idleness.finishPeriod(period, rates.requestsPerSecond(), rule.peerLoads());
     withdrawals.finishPeriod(rule);
+    withdrawals.returnIfIdle(idleness.getIdlePeriodCount());
     seals.finishPeriod(hasFault, weights.getFraction(), rule);
     boolean isDelayed = period.isDelayed() || stolenTime.isStolen();
     pins.finishPeriod(
@@ -304,6 +307,9 @@ public final class Advertiser {
 
   private void adaptWeight(LoadSampler.Period period, YieldRule rule) {
     Decision decision = weights.finishPeriod(period, rule, pins.hasDominantKey());
+    if (decision == Decision.KEEP) {
+      decision = weights.restoreIfIdle(idleness.getIdlePeriodCount());
+    }
     double fraction = weights.getFraction();
     if (decision == Decision.KEEP) {
       return;

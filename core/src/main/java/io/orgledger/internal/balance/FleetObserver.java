@@ -10,6 +10,8 @@ import io.orgledger.internal.peer.TickClock;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
 import io.orgledger.internal.proto.LoadReport;
+import io.orgledger.internal.store.FeatureLevel;
+import io.orgledger.internal.store.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 /** The load of the other members, from their advertisements and the acks of the overlay peers. */
 final class FleetObserver {
   private final TickClock clock;
+  private final ObjectStore store;
   private final MembershipSettings settings;
   private final LocalMember localMember;
   private final MemberTable table;
@@ -27,12 +30,14 @@ final class FleetObserver {
 
   FleetObserver(
       TickClock clock,
+      ObjectStore store,
       MembershipSettings settings,
       LocalMember localMember,
       MemberTable table,
       Overlay overlay,
       PeerLinks links) {
     this.clock = clock;
+    this.store = store;
     this.settings = settings;
     this.localMember = localMember;
     this.table = table;
@@ -102,8 +107,8 @@ final class FleetObserver {
             .toList(),
         listLoads(
             peer ->
-                hasWholeShare(peer)
-                    || (peer.state() == Member.State.JOINING && !isYielding(peer))));
+                hasWholeShare(peer) || (peer.state() == Member.State.JOINING && !isYielding(peer))),
+        /* hasClaims= */ store.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4));
   }
 
   /** Returns the loads that this replica compares its own with. */

@@ -59,6 +59,7 @@ final class WeightController {
 
   private static final int MIN_WAIT_PERIOD_COUNT = 30;
   private static final int MAX_WAIT_PERIOD_COUNT = 1920;
+  private static final int IDLE_WAIT_DIVISOR = 10;
   private static final int STEP_PERIOD_COUNT = 10;
   private static final double INCREASE_FACTOR = 1.5;
 
@@ -130,7 +131,9 @@ final class WeightController {
     boolean isNegligible = rule.computeOwnShare() <= MAX_NEGLIGIBLE_SHARE;
     boolean ignoresPeerLoad = isFlooded && isNegligible;
     boolean isSlow =
-        (ignoresPeerLoad ? !rule.peerLoads().isEmpty() : rule.hasCalmPeers())
+        (ignoresPeerLoad
+                ? !rule.peerLoads().isEmpty()
+                : rule.hasCalmPeers() && !rule.hasManyUnclaimedOverloads())
             && period.isDelayed()
             && delayMicros > MIN_DELAY_RATIO * peerDelayMicros;
     // Such work explains a delay, but not a lack of CPU time.
@@ -197,6 +200,13 @@ final class WeightController {
       return Decision.KEEP;
     }
     return increaseFraction(Math.min(1, fraction * INCREASE_FACTOR));
+  }
+
+  /** An idle fleet shortens the wait, and the whole weight returns in one step. */
+  Decision restoreIfIdle(int idlePeriodCount) {
+    return fraction < 1 && idlePeriodCount >= waitPeriodCount / IDLE_WAIT_DIVISOR
+        ? increaseFraction(1)
+        : Decision.KEEP;
   }
 
   /** Ends the claim of a replica that is fenced or drains. */

@@ -13,6 +13,7 @@ final class WithdrawalController {
   private static final int MIN_PERIOD_COUNT = 20;
 
   private static final int MAX_PERIOD_COUNT = 320;
+  private static final int IDLE_DURATION_DIVISOR = 6;
 
   /** A smaller fleet has no withdrawal, since the other members would get too many requests. */
   private static final double MAX_OWN_SHARE = 1.0 / 8;
@@ -61,6 +62,13 @@ final class WithdrawalController {
   void extendWithdrawal() {
     if (isWithdrawn()) {
       remainingPeriodCount = Math.max(2, remainingPeriodCount);
+    }
+  }
+
+  /** An idle fleet shortens a withdrawal, also an extended one. */
+  void returnIfIdle(int idlePeriodCount) {
+    if (idlePeriodCount >= durationPeriodCount / IDLE_DURATION_DIVISOR) {
+      remainingPeriodCount = 0;
     }
   }
 

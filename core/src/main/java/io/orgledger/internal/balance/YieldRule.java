@@ -21,11 +21,14 @@ import java.util.function.ToIntFunction;
  * @param others the primary logs other than {@code logId} that are not retired
  * @param peerLoads of the overlay peers that yield nothing yet. Hashing gives keys to joiners and
  *     to members with a claim too, so their loads count
+ * @param hasClaims whether all members advertise claims, which those of release 0.3.0 do not
  */
-record YieldRule(long logId, double weight, List<Member> others, List<LoadReport> peerLoads) {
+record YieldRule(
+    long logId, double weight, List<Member> others, List<LoadReport> peerLoads, boolean hasClaims) {
   /** A sixth of the reference machines lost much of their CPU time at once. */
   private static final double MAX_PRECEDING_SHARE = 1.0 / 5;
 
+  private static final double MAX_UNCLAIMED_SHARE = 1.0 / 8;
   private static final int MAX_PEER_DELAY_MICROS = 10_000;
   private static final int MAX_EXPECTED_LOAD_PERCENT = 75;
   private static final int MAX_RETAINED_LOAD_PERCENT = 80;
@@ -79,6 +82,15 @@ record YieldRule(long logId, double weight, List<Member> others, List<LoadReport
   boolean hasCalmPeers() {
     return !peerLoads.isEmpty()
         && computeMedian(LoadReport::getQueueDelayMicros) <= MAX_PEER_DELAY_MICROS;
+  }
+
+  /** Without claims, overloaded peers shed in the same second, before any sees the others. */
+  boolean hasManyUnclaimedOverloads() {
+    return !hasClaims
+        && peerLoads.stream()
+                .filter(load -> load.getQueueDelayMicros() > 2 * MAX_PEER_DELAY_MICROS)
+                .count()
+            > peerLoads.size() * MAX_UNCLAIMED_SHARE;
   }
 
   /** Returns whether a sealed log is not retired yet. */

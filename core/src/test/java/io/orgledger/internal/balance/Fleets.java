@@ -26,7 +26,11 @@ final class Fleets {
             .setCpuPercent(cpuPercent)
             .build();
     return new YieldRule(
-        OWN_LOG_ID, /* weight= */ 1, others, Collections.nCopies(Math.min(8, healthyCount), load));
+        OWN_LOG_ID,
+        /* weight= */ 1,
+        others,
+        Collections.nCopies(Math.min(8, healthyCount), load),
+        /* hasClaims= */ true);
   }
 
   static YieldRule createRule(int memberCount, int delayMillis, int cpuPercent) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orgledger.internal.balance.WeightController.Decision;
 import io.orgledger.internal.placement.LoadClass;
 import io.orgledger.internal.placement.Member;
+import io.orgledger.internal.proto.LoadReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
@@ -68,6 +69,23 @@ class WeightControllerTest {
             createRule(100, 1, 30, createMembers(1, Member.State.SEALED)),
             createRule(100, 1, 30, createMembers(25, 1, LoadClass.IMPAIRED, /* weight= */ 1)))) {
       assertThat(runPeriods(100, fleet, fraction -> 500)).as("%s", fleet).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsWeightBesideOverloadedPeersWithoutClaims() {
+    assertThat(runPeriods(100, createRuleWithoutClaims(2), fraction -> 500)).isEmpty();
+    assertThat(runPeriods(3, createRuleWithoutClaims(1), fraction -> 500)).hasSize(1);
+  }
+
+  @Test
+  void doublesTheIdleWaitAfterEachReturnThatOverloads() {
+    for (int waitPeriodCount : new int[] {3, 6, 12}) {
+      assertThat(runPeriods(6, IDLE_FLEET, fraction -> 500)).isNotEmpty();
+      assertThat(controller.restoreIfIdle(waitPeriodCount - 1)).isEqualTo(Decision.KEEP);
+      assertThat(controller.restoreIfIdle(waitPeriodCount)).isEqualTo(Decision.INCREASE);
+      assertThat(controller.getFraction()).isEqualTo(1);
+      assertThat(controller.isWithdrawn()).isFalse();
     }
   }
 
@@ -168,6 +186,12 @@ class WeightControllerTest {
     assertThat(controller.findClaim()).isEqualTo(LoadClass.IMPAIRED);
     assertThat(runPeriods(2, IDLE_FLEET, fraction -> 40)).containsExactly(1);
     assertThat(controller.findClaim()).isNull();
+  }
+
+  private static YieldRule createRuleWithoutClaims(int overloadedCount) {
+    List<LoadReport> loads = new ArrayList<>(IDLE_FLEET.peerLoads().subList(overloadedCount, 8));
+    loads.addAll(createRule(100, 100, 100).peerLoads().subList(0, overloadedCount));
+    return new YieldRule(Fleets.OWN_LOG_ID, 1, IDLE_FLEET.others(), loads, /* hasClaims= */ false);
   }
 
   /** Returns the periods in which the fraction changed. The replica has a whole core. */

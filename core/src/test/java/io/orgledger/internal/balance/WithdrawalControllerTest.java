@@ -87,6 +87,16 @@ class WithdrawalControllerTest {
     assertThat(controller.isWithdrawn()).isFalse();
   }
 
+  @Test
+  void returnsAfterThreeIdlePeriods() {
+    assertThat(controller.tryWithdraw(CALM_FLEET, 0, /* isSaturated= */ false)).isTrue();
+
+    controller.returnIfIdle(2);
+    assertThat(controller.isWithdrawn()).isTrue();
+    controller.returnIfIdle(3);
+    assertThat(controller.isWithdrawn()).isFalse();
+  }
+
   private int measureWithdrawal() {
     assertThat(controller.tryWithdraw(CALM_FLEET, 0, /* isSaturated= */ false)).isTrue();
     int periodCount = 0;

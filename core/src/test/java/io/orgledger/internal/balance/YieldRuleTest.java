@@ -84,7 +84,8 @@ class YieldRuleTest {
   void expectsNoGrowthOfOtherProcessesLoad() {
     LoadReport load = LoadReport.newBuilder().setCpuPercent(60).setForeignCpuPercent(50).build();
     YieldRule dedicated = createRule(2, 1, 60);
-    YieldRule shared = new YieldRule(OWN_LOG_ID, 1, dedicated.others(), List.of(load));
+    YieldRule shared =
+        new YieldRule(OWN_LOG_ID, 1, dedicated.others(), List.of(load), /* hasClaims= */ true);
 
     assertThat(dedicated.mayYield(IMPAIRED, 1)).isFalse();
     assertThat(shared.mayYield(IMPAIRED, 1)).isTrue();

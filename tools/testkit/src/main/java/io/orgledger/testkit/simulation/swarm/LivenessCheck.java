@@ -3,7 +3,6 @@ package io.orgledger.testkit.simulation.swarm;
 import static io.orgledger.testkit.audit.Violation.check;
 
 import io.orgledger.api.ErrorCodes;
-import io.orgledger.api.Replica;
 import io.orgledger.internal.base.MemoryBudget;
 import io.orgledger.internal.base.Text;
 import io.orgledger.internal.page.StateSettings;
@@ -34,10 +33,6 @@ final class LivenessCheck {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** A replica that the last fault has delayed stays withdrawn for 20 s. */
-  private static final Duration WITHDRAWAL_TIMEOUT = Duration.ofSeconds(25);
-
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration TIME_PER_JOB = Duration.ofMillis(250);
@@ -72,9 +67,6 @@ final class LivenessCheck {
   /** Runs after each poll interval of a wait. */
   private Runnable pollCheck = () -> {};
 
-  /** The replicas that were withdrawn after the stable period, and have not been ready since. */
-  private final List<SimulatedReplica> withdrawnReplicas = new ArrayList<>();
-
   LivenessCheck(SimulatedCluster cluster, Sampler sampler, List<String> keys) {
     this.cluster = cluster;
     this.sampler = sampler;
@@ -105,12 +97,7 @@ final class LivenessCheck {
     checkWrites(keys.stream().filter(key -> !keysWithJobs.contains(key)).toList());
 
     // An idle replica finds a seal that nobody has announced only at its next commit.
-    waitUntilResolved(
-        () -> findReplica(replica -> !replica.isReady() && !isWithdrawn(replica), "not ready"),
-        WRITE_TIMEOUT);
-    withdrawnReplicas.addAll(
-        cluster.getLiveReplicas().stream().filter(LivenessCheck::isWithdrawn).toList());
-    pollCheck = () -> checkWithdrawalDeadline(lastFaultNanos + WITHDRAWAL_TIMEOUT.toNanos());
+    waitUntilResolved(() -> findReplica(replica -> !replica.isReady(), "not ready"), WRITE_TIMEOUT);
     waitForJobs();
     checkWrites(keysWithJobs);
     checkReads(cluster::submitStoreRead);
@@ -124,10 +111,6 @@ final class LivenessCheck {
     waitUntilResolved(
         () -> cluster.getErasures().findPendingErasure(keys),
         ERASURE_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
-    waitUntilResolved(
-        () -> findReplica(LivenessCheck::isWithdrawn, "withdrawn"),
-        WITHDRAWAL_TIMEOUT.minusNanos(world.getNanos() - lastFaultNanos));
-    waitUntilResolved(this::findUnrecoveredReplica, WITHDRAWAL_TIMEOUT);
     blocking.waitUntilContained(blockCounts);
     waitUntilResolved(this::findMisplacedKey, CLEANUP_TIMEOUT);
     GarbageCheck garbage = new GarbageCheck(cluster);
@@ -159,23 +142,6 @@ final class LivenessCheck {
     }
     world.runFor(STABLE_PERIOD);
     checkWrites(List.copyOf(keys));
-  }
-
-  private static boolean isWithdrawn(SimulatedReplica replica) {
-    return Replica.WITHDRAWN_REASON.equals(replica.getEngine().findUnreadyReason());
-  }
-
-  private @Nullable String findUnrecoveredReplica() {
-    withdrawnReplicas.removeIf(replica -> !replica.getProcess().isAlive() || replica.isReady());
-    return findReplica(withdrawnReplicas::contains, "not ready");
-  }
-
-  /** Applies the deadline also during the waits for jobs and erasures, which can outlast it. */
-  private void checkWithdrawalDeadline(long deadlineNanos) {
-    String problem = findUnrecoveredReplica();
-    if (problem != null && world.getNanos() >= deadlineNanos) {
-      throw new Violation(problem + " after " + WITHDRAWAL_TIMEOUT);
-    }
   }
 
   private void runPollInterval() {

@@ -33,6 +33,24 @@ class SmallFleetTest {
   }
 
   @Test
+  void takesWholeShareAgainOnceFleetIsIdle() {
+    FleetSimulation simulation = startFleet(2, 500, 200);
+    SimulatedReplica slow = simulation.getLiveReplicas().get(0);
+    slow.getProcess().setContention(10);
+    simulation.runSteadyLoad(Duration.ofSeconds(40));
+    slow.getProcess().setContention(1);
+    simulation.runSteadyLoad(Duration.ofSeconds(10));
+    assertThat(slow.getEngine().findUnreadyReason()).isEqualTo(Replica.WITHDRAWN_REASON);
+
+    simulation.setWritesPerReplicaSecond(5);
+    simulation.runSteadyLoad(Duration.ofSeconds(10));
+
+    assertThat(slow.isReady()).as("readiness in the idle fleet").isTrue();
+    assertThat(slow.getMetric("weight_percent")).isEqualTo(100);
+    simulation.finish();
+  }
+
+  @Test
   void savesWritesWhileTwoOfThreeReplicasHaveShortPauses() {
     assertWritesAreSavedDuringPauses(2);
   }
