@@ -447,6 +447,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A joiner that was short of CPU never shed keys or requests](fixed/ownership/starved-joiner-never-sheds.md)
 - [The only replica stayed unready after it had shed weight](fixed/ownership/last-replica-stays-unready.md)
 - [A replica stayed unready for minutes in an idle fleet](fixed/ownership/idle-replica-stays-unready.md)
+- [A holder did not recognize its own restored head](fixed/ownership/restored-checkpoint-looks-foreign.md)
 - [An abandoned head put that landed late left its key without an owner](fixed/ownership/abandoned-head-put-leaves-no-owner.md)
 - [Carried writes of failing keys left a healthy key without an owner](fixed/ownership/carried-writes-block-takeovers.md)
 - [Failing head puts of four keys blocked every large takeover](fixed/ownership/failing-head-puts-block-takeovers.md)
@@ -568,6 +569,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`simulate` turned off the logging of its JVM](fixed/testing/simulate-log-level.md)
 - [The simulator injected a partition after its faults had ended](fixed/testing/simulated-latency-is-a-partition.md)
 - [The audit of early ends failed a correct run](fixed/testing/early-end-audit-counts-batches.md)
+- [The audit missed an offer between two engines](fixed/testing/audit-misses-offer-between-engines.md)
 - [The documents contradicted each other](fixed/testing/documents-contradict-each-other.md)
 - [Checks that had been weakened](fixed/testing/weakened-checks.md)
 - [The archive's first poll built protobuf descriptors during a failover](fixed/testing/archive-poll-builds-descriptors.md)

@@ -40,6 +40,7 @@ The rule and the permits continue in [deploy-tail.md](deploy-tail.md).
 
 With 16 restarts and the same seed, nearly all writes over 200 ms came from one event. A writer drained, and the new stream opened on the first member in rendezvous order.
 That member had restarted first, held twice its share of the keys, and was slow for 3 s. A member with a busy core should probably refuse to open a stream.
+This no longer shows, so it is no known issue. Now that members are ranked by their load class, seeds 1 to 8 of the command above have one write over 300 ms in 5.4 million, and p99s of 88 to 117 ms. Which change ended it was not traced.
 
 `simulate --deploy 8 --seed 2 --keys-per-replica 1500 --rate-per-replica 100 --restarts 16 --restart-interval 3s` has most replicas out at once. No write failed, but the slowest took 11.4 s before this change and 12.2 s after it.
 Nearly all long steps of a takeover with a waiting call were waits for a permit, most often with 189 to 191 of the 192 in use. A head read that only finds the holder needs such a permit, and the grants of drains can hold them all.

@@ -221,13 +221,24 @@ public final class HeadStore {
       String previousEtag,
       Consumer<@Nullable StoredHead> callback,
       Consumer<Supplier<PendingSwap>> onDeleted) {
-    return swapHead(
-        head,
+    return putCheckpoint(head, encodeHead(head), previousEtag, callback, onDeleted);
+  }
+
+  /** A repetition has the same {@code body}, by which it recognizes an earlier put of its own. */
+  private PendingSwap putCheckpoint(
+      Head head,
+      ByteString body,
+      String previousEtag,
+      Consumer<@Nullable StoredHead> callback,
+      Consumer<Supplier<PendingSwap>> onDeleted) {
+    return store.compareAndSwap(
+        ObjectNames.getHeadName(head.getKey()),
+        body,
         previousEtag,
         0,
         result -> {
           if (isAbsent(result)) {
-            onDeleted.accept(() -> putCheckpoint(head, previousEtag, callback, onDeleted));
+            onDeleted.accept(() -> putCheckpoint(head, body, previousEtag, callback, onDeleted));
           } else {
             callback.accept(toStoredHead(head, result));
           }
@@ -313,10 +324,14 @@ public final class HeadStore {
       Consumer<StoreClient.SwapResult> callback) {
     return store.compareAndSwap(
         ObjectNames.getHeadName(head.getKey()),
-        ObjectFormat.HEAD.encode(head, store.getFeatureLevel()),
+        encodeHead(head),
         previousEtag,
         hedgeDelayNanos,
         callback);
+  }
+
+  private ByteString encodeHead(Head head) {
+    return ObjectFormat.HEAD.encode(head, store.getFeatureLevel());
   }
 
   private static boolean isAbsent(StoreClient.SwapResult result) {

@@ -5,6 +5,7 @@ import static io.orgledger.testkit.audit.Violation.check;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.orgledger.internal.due.DueIndex;
+import io.orgledger.internal.placement.LogIds;
 import io.orgledger.internal.proto.Delta;
 import io.orgledger.internal.proto.DueEntry;
 import io.orgledger.internal.proto.Head;
@@ -283,6 +284,11 @@ public final class StoreAudit {
     }
   }
 
+  /** An offer between the engines of one replica does not pass through the network. */
+  private boolean observesOffer(Head previous, Head next) {
+    return observesOffers && !LogIds.haveSameReplica(previous.getLogId(), next.getLogId());
+  }
+
   private void auditEarlyEnd(AuditedKey audited, long lastVersion) {
     check(
         audited.highestAcquiredRound == audited.head.getRound()
@@ -434,7 +440,7 @@ public final class StoreAudit {
 
   /** The first record of the round of {@code reserved} starts that round. */
   private void auditReservedAcquire(AuditedKey audited, Head reserved) {
-    if (!observesOffers) {
+    if (!observesOffer(audited.head, reserved)) {
       auditEarlyEnd(audited, audited.savedVersion);
     }
     check(
@@ -503,7 +509,7 @@ public final class StoreAudit {
         head.getKey(),
         head.getRound(),
         previous.getRound());
-    if (head.getPrecedesRelease() && !observesOffers) {
+    if (head.getPrecedesRelease() && !observesOffer(previous, head)) {
       auditEarlyEnd(audited, getStartVersion(head));
     }
     check(

@@ -173,6 +173,28 @@ class CreationMarkerScenarioTest {
   }
 
   @Test
+  void recognizesOwnCheckpointThatIsRestoredAfterRiseOfFeatureLevel() {
+    Scenario tiny = new Scenario(ClusterSettings.TINY);
+    tiny.world.getFeatureLevels().setLevel(FeatureLevel.LEVEL_3);
+    SimulatedReplica a = tiny.startReplica("a");
+    tiny.saveWrites(a, 1);
+    tiny.waitForCheckpoint();
+    tiny.world.runFor(Duration.ofSeconds(1));
+    tiny.injectFault(request -> request.isPut(HEAD_NAME), 1, StoreFault.DROP_RESPONSE);
+    tiny.saveWrites(a, 1);
+    tiny.waitForCheckpoint();
+    var head = tiny.store.getObjects().remove(HEAD_NAME);
+    tiny.waitUntil(() -> a.getMetric("corrupt_objects_total") > 0);
+
+    tiny.world.getFeatureLevels().raiseLevel(Duration.ZERO);
+    tiny.store.getObjects().put(HEAD_NAME, head);
+    tiny.saveWrites(a, 1);
+    tiny.world.runFor(Duration.ofMinutes(1));
+
+    assertThat(tiny.getHead().getSnapshot().getBuffer().getLastVersion()).isEqualTo(3);
+  }
+
+  @Test
   void finishesCheckpointOnceDeletedHeadIsRestored() {
     Scenario tiny = new Scenario(ClusterSettings.TINY);
     SimulatedReplica a = tiny.startReplica("a");

@@ -46,6 +46,12 @@ class SimulationTest {
     assertThat(Simulation.run(42008087, null).failure()).isNull();
   }
 
+  /** Under a false view, this seed ends a round early for another engine of the same replica. */
+  @Test
+  void acceptsEarlyEndBetweenEnginesOfOneReplica() {
+    assertThat(Simulation.run(730008152, null).failure()).isNull();
+  }
+
   @Test
   void replaysSeedsExactlyOnOtherThreads() throws Exception {
     List<Simulation.Result> results = new ArrayList<>();
