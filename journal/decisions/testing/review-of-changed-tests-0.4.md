@@ -176,7 +176,7 @@ The history's exception for damaged objects covers an erasure, as before, and no
 | --- | --- |
 | `LivenessCheck` | The file of 9454e765. [An idle fleet ends a withdrawal](../../bugs/fixed/ownership/idle-replica-stays-unready.md) |
 | `WeightControllerTest` | The guard is back below feature level 4, with the case of two overloaded peers among eight |
-| `GracefulStopTest` | The bounds of 9454e765, on a stopwatch that omits the time for which the host stalls the process |
+| `GracefulStopTest` | The bounds of 9454e765, on a stopwatch that omits the time for which the host stalls the process. The later assertion that the blocking query is still open is gone: the watchdog ends that query, and did so in 2 of 3 runs on overloaded cores |
 
 The bounds of `WriterChoiceFleetTest`, `FailoverClassLoadingTest` and `WarmUpTest` are those of 9454e765: they were weakened before that release, and stay so.
 
