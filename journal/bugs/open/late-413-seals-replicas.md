@@ -22,6 +22,8 @@ a limit, every new peak of that sum would then stall the key's writes for an upl
 A sealed root also has the fenced stream batches, and had up to 3.6 MB, so up to all keys stayed unavailable, also after a restart, until the limit was removed. No write was lost, and 0.3.0 does the same.
 No fix was tried: a seal that spills its batches changes rule 16, and interval objects, slots and history files were refused too.
 
+History files of 2 MiB are retried whole, so behind that limit a light load kept an erasure `pending` for over 125 s, in three of three runs.
+
 **Cost.** One more upload and one more run of the command for the first write of each size in a process. [A second probe](../fixed/store/size-probe-rejects-fitting-write.md)
 follows a refusal. On a very slow store, the probe adds to [the round trips of the placeholder](../../decisions/commit/late-put-after-erasure.md#cost), and that first write can time out.
 
