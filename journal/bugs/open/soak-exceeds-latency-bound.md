@@ -16,6 +16,9 @@ A transaction now checks its values after its reads, so the runs that a page mis
 **It failed CI once at 67738c39, with 407 ms**, and had passed at 79652e24 with 176 ms. Four runs side by side on eight cores each then had 613 ms at 79652e24, 871 at 25ca33cd, and 693 and 1,686 at 67738c39.
 Two minutes later, on 16 cores each, c0f3bc44 had 178 ms and 67738c39 had 200. The median was 59 ms in the failed run, against 47 to 52 in those that passed. So a slow host is the likely cause, but it was not traced, and a smaller margin is not excluded.
 
+**Since 35efa873**, single writes [overtake a burst](../../decisions/http/soak-latency.md#bursts-over-a-few-keys) in two queues, and large values cost less. Twelve runs on eight cores each had 188 to 223 ms, against 199 to 366 alternately before.
+No run had more than 13 of the 45 slow writes. Both causes at the end of this file remain, and so does the backlog within a link's window, of about 100 ms.
+
 ## Attempts that failed
 
 At 39132580 five runs had 199 to 250 ms, beside other work. No collection took over 60 ms in the four whose logs were read, so page faults were not the cause there.
@@ -29,7 +32,7 @@ At 39132580 five runs had 199 to 250 ms, beside other work. No collection took o
 
 The stages of each small write over 150 ms, in a later run with 205 ms, show two causes. Both grow in proportion on a slower host.
 
-- **Large commits.** Each late event rewrites its meter's index of days, and the store keeps about 1.2 KB for it. During that burst, segment and root puts take 80 to 145 ms in place of 30, and small writes share them. A smaller record would change the format of the history.
+- **Large commits.** Each late event rewrites its meter's index of days, and adds about 250 bytes to its commit, which segments and roots repeat: they reach 1.4 and 2.2 MB. During that burst, segment and root puts take 80 to 145 ms in place of 30, and small writes share them. A smaller record would change the format of the history. A limit on a stream's bytes was not built: by calculation, it would slow such a burst several times.
 - **Values of 8 MB** block a protocol thread for 100 to 180 ms, about ten times in a run. The soak's processes have only the first compiler tier, as a one-core replica has.
 
 The bound, the workload and the seed are unchanged.

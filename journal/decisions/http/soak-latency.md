@@ -18,6 +18,29 @@ The last change slows a sender of such bodies by up to four times while that rep
 
 On four cores, with other work on the machine, the p99 was 487 ms before, and 403 ms with the profiler on. With all four changes it was 290 ms. Two runs of later commits had 604 and 448 ms while the machine was busier, the first beside a full CI on the same cores. So these runs do not show the size of the gain.
 
+## Bursts over a few keys
+
+The stages of each small write over 150 ms, on four cores, showed a further cause. In the burst of 22,000 late events, the slowest ones spent up to 164 ms in `queue` and 388 ms in `forward`, against 90 to 180 ms in their put.
+None of the 20 keys had a third of the requests, so none was heavy, and a single write waited behind the whole burst: for the protocol thread, and for the window of its link.
+
+| Change | Its own gain |
+| --- | --- |
+| In both queues, one other request may overtake each bulk one (`OvertakingQueue`). A submission of 256 requests is bulk, and so is a forward whose key has 16 pending calls | In a simulated burst of 12,000 forwards, other writes took 113 to 463 ms in place of 473 to 663. The burst took 673 ms in both |
+| A [large record](../../bugs/fixed/state/large-record-exceeds-small-heap.md) is no longer copied on the protocol thread | Not timed by itself |
+| A plain number is not parsed and formatted twice | That was about half of a body worker's samples for 999,000 numbers. Not timed by itself |
+| A meter's index of days is a list, and no tree | The tree had about a tenth of the protocol threads' samples in that burst. Not timed by itself |
+
+Four soaks ran side by side, on eight cores each of an otherwise idle machine. The two commits alternated three times.
+
+| Commit | p99 in ms, by round | Writes over 300 ms, of which a run may have 45 | Slowest, ms |
+| --- | --- | --- | --- |
+| be875e78 | 366, 249, 254, 237; 206, 201, 227, 214; 220, 199, 203, 210 | 2 to 78, and 210 in all | 919 |
+| 35efa873 | 188, 223, 217, 220; 194, 205, 204, 218; 190, 205, 189, 199 | 1 to 13, and 56 in all | 515 |
+
+The host was busiest in the first round of be875e78, which overstates the gain. In the last two rounds, 85 writes took over 300 ms before, and 39 after.
+
+Strict priority was not built, since a sustained load of other keys would starve the bulk ones. Nor was sending all such keys through the lane of a heavy key, whose window of 256 would limit the busiest keys of a Zipf load.
+
 ## Page faults
 
 On this virtual machine, the first write to 256 MB of huge pages took 600 to 875 ms in three of four trials, and a second write 8 to 13 ms. The host seems to take free pages back.
