@@ -12,7 +12,7 @@ At 1856b533, none of 20,000 fresh seeds from 135000000 failed.
 | 124003131 | Before 13ab0f92 | [A waiting read delayed the answers of saved writes](../fixed/commit/read-delays-saved-answers.md) | Fixed |
 | 124016574 | 6a508090 | [A past read ended early, and gave a wrong answer](../fixed/state/past-read-ends-at-retimed-record.md) | Fixed |
 | 113008720 | fbc577c2 | [A listing timed a read out](../fixed/state/long-listing-fails-past-read.md). With that fixed, a read takes over 2 minutes, because [interval objects accumulate](../fixed/state/interval-objects-accumulate.md) | Fixed for a store that lists more names than are created; the seed was not run again |
-| 623688055960 | f19795e8 | [Each step of an ingest read large sections again](../fixed/state/ingest-rereads-large-sections.md), so an erasure stayed pending | Fixed |
+| 623688055960; 704013628 | f19795e8; 5693a55b | [Each step of an ingest read large sections again](../fixed/state/ingest-rereads-large-sections.md), so an erasure stayed pending | Fixed |
 | 1552; 704005810, 704007160 | 67a2808c; 5693a55b | [A replica that had shed its weight stayed unready in an idle fleet](../fixed/ownership/idle-replica-stays-unready.md) | Fixed |
 | 730000133 | 5693a55b | [A holder did not recognize its own restored head](../fixed/ownership/restored-checkpoint-looks-foreign.md) | Fixed |
 | 730008152 | 5693a55b | [The audit missed an offer between two engines](../fixed/testing/audit-misses-offer-between-engines.md) | Fixed |

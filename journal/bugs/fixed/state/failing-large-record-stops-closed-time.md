@@ -17,4 +17,7 @@ Only the seconds in which the log stores its interval objects count, so an outag
 
 **Cost.** One failover of that replica's keys. While the fault lasts and a client or timer repeats the write, each next holder has one, about every 45 s.
 
+**Real processes.** Two replicas, with timeouts of all large records' puts and a client that resends 1.6 MB. The erasure of another key completed after 45 s, and without the fix not within 125 s.
+The slowest of 1,260 writes to other keys took 0.34 s, against 0.14 s without the seal. None failed, and the resent write was applied once.
+
 **Tests.** `BlockedErasureScenarioTest.completesWhileRecordPutsOfSeveralMegabytesFail`, `completesWhileClientResendsWriteWhoseRecordPutsFail` and `keepsLogWithLargeRecordOpenDuringStoreOutage`.

@@ -1,6 +1,6 @@
 # Each step of an ingest read large sections again
 
-**Found by** simulator seed 623688055960: an erasure was still pending 2 minutes after the last fault.
+**Found by** simulator seed 623688055960: an erasure was still pending 2 minutes after the last fault. Seed 704013628, whose replica still had memory reserved for an ingest then, has the same trace.
 
 **Trace.** Nothing was stuck. One partition's manifest advanced every 2 to 9 s, and the ingest had not caught up after 120 s. Its maintainer sent 1,169 GETs for one interval object.
 The seed's steps have 354 bytes, and its sections up to 13 KB.

@@ -5,4 +5,4 @@
 **Fix.** A stale plan and the library's own commands record no input. Earlier records keep theirs until they expire, as a tester has seen after an upgrade.
 Nothing names a sender's receivers, so an erasure would have to rewrite all 16 partitions. Dropping the inputs in merges would miss the runs of ended windows. Neither was built.
 
-**Test.** `ErasedRecordTest`.
+**Test.** `ErasedRecordTest`. `Format3ErasureTest` has the expected failure for the earlier records.

@@ -418,7 +418,11 @@ class ArchiveScenarioTest {
     assertThat(readRecords(KeyRange.ofVersions(0, 2)))
         .as("the other member's retention holds")
         .hasSize(2);
-    assertThat(readKey(KeyRange.ofVersions(0, 4)))
+    KeyRange range = KeyRange.ofVersions(0, 4);
+    var page = (KeyRecords) readKey(range);
+    assertThat(page.isComplete()).isFalse();
+    assertThat(page.records()).extracting(ChangeRecord::getVersion).containsExactly(1L, 2L);
+    assertThat(readKey(range.skipRecord(page.records().get(1))))
         .isInstanceOfSatisfying(
             Gap.class, gap -> assertThat(gap.cause()).isEqualTo(Cause.NOT_RECORDED));
     eraseKey(second);
