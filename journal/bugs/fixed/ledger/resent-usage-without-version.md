@@ -27,4 +27,4 @@ A restore that inserts such an invoice reads the undone changes once more. A rep
 **Limit.** An event is recognized by its id, and a timer's by its timer, meter and timestamp. Below level 4, the record of an application's own timer does not name it, so its event is new usage.
 
 **Tests.** In `RestorationTest`: `repeatedInvoiceOmitsBackdatedJobRunOfKeptInvoice`, `repeatedInvoiceOmitsResentEventOfKeptInvoiceFromFeatureLevel3`, `runOfNewEventJobStaysInItsPeriodBesideNegativeSum`, `eventOfTwoInvoicesThatOneRestoreKeepsOffsetsNegativeSumOfNewerOne` and `refusesUndoneTargetIfLaterInvoiceWithUsageIsPaid`.
-`RandomResendTest` checks every unit on every invoice; without the fix, 14 of its 300 organizations fail.
+`RepeatedTimerUsageTest` has an application's timer. `RandomResendTest` checks every unit on every invoice; without the fix, 14 of its 300 organizations fail.
