@@ -16,3 +16,5 @@ At 1856b533, none of 20,000 fresh seeds from 135000000 failed.
 | 1552; 704005810, 704007160 | 67a2808c; 5693a55b | [A replica that had shed its weight stayed unready in an idle fleet](../fixed/ownership/idle-replica-stays-unready.md) | Fixed |
 | 730000133 | 5693a55b | [A holder did not recognize its own restored head](../fixed/ownership/restored-checkpoint-looks-foreign.md) | Fixed |
 | 730008152 | 5693a55b | [The audit missed an offer between two engines](../fixed/testing/audit-misses-offer-between-engines.md) | Fixed |
+| 741006586 | 3774cb8a | A read by time gets `EXPIRED`. Its start precedes the retention, and a takeover had given the record before it a later time, so the reader cannot exclude a gap. By the code and the trace, the refusal is right and `ArchiveCheck` too strict | Open: the checker is unchanged |
+| 741004764 | 3774cb8a | With a cache of 1 KB, each job of one key took about 27 page reads and a checkpoint. 45 were saved in 31 s, and the check allows 250 ms for each. It resembles [this limit](tiny-budget-misses-job-deadline.md) | Open: not traced further |
