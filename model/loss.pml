@@ -5,7 +5,7 @@
  * out the successor's lease, and accepts the loss of the batches after that root. The successor then seals the log, with all
  * batches or, if that root is still current, with those of the root. The holder may stop at any step.
  *
- * Properties: the archive has no dropped write, no receiver lacks the receipt of a pending message or the effect of a
+ * Properties: no archive, head or next round has a dropped write, no receiver lacks the receipt of a pending message or the effect of a
  * completed one, some log keeps the custody of the key, and a successor that lacks writes numbers under a later epoch.
  * Each MUTANT_* macro removes one rule, and must fail.
  */
@@ -13,6 +13,7 @@
 #define MAX_SEQUENCE 3
 
 byte saved_batch, root_batch, archived_batch, dropped_receipt_batch, answered_batch, root_sequence = 1, accepted_sequence;
+byte head_batch, released_batch;
 byte epoch, successor_epoch, holder_epoch;
 bool has_lease = true, is_sealed, has_old_custody = true;
 
@@ -40,6 +41,18 @@ bool has_lease = true, is_sealed, has_old_custody = true;
 #define ANSWERED_BATCH root_batch
 #endif
 
+#ifdef MUTANT_CHECKPOINT_BEFORE_ROOT
+#define CHECKPOINTED_BATCH saved_batch
+#else
+#define CHECKPOINTED_BATCH root_batch
+#endif
+
+#ifdef MUTANT_RELEASE_BEFORE_ROOT
+#define RELEASED_BATCH saved_batch
+#else
+#define RELEASED_BATCH root_batch
+#endif
+
 active proctype holder() {
   do
   :: atomic { !is_sealed && saved_batch < MAX_BATCH -> saved_batch++ }
@@ -49,6 +62,8 @@ active proctype holder() {
       root_sequence++; root_batch = saved_batch; holder_epoch = epoch
     }
   :: atomic { !is_sealed -> archived_batch = ARCHIVABLE_BATCH }
+  :: atomic { head_batch = CHECKPOINTED_BATCH }
+  :: atomic { released_batch = RELEASED_BATCH }
   /* An attempt makes its receiver drop the receipts of the messages that these batches complete. */
   :: atomic { dropped_receipt_batch = COMPLETED_BATCH }
   /* A receipt makes its sender complete the message that these batches have applied. */
@@ -80,6 +95,7 @@ active proctype successor() {
 #endif
   od;
   assert(archived_batch <= kept_batch);
+  assert(head_batch <= kept_batch && released_batch <= kept_batch);
   assert(dropped_receipt_batch <= kept_batch);
   assert(answered_batch <= kept_batch);
   assert(has_old_custody || kept_batch > 0);

@@ -50,6 +50,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A zonal bucket that returned with old data kept erased content](fixed/commit/restored-zonal-bucket-keeps-erased-content.md)
 - [A feed consumer lacked the changes before a dropped erasure](fixed/commit/feed-omits-changes-after-lost-erasure.md)
 - [The feed returned erased content](fixed/commit/feed-returns-erased-content.md)
+- [After an accepted zonal loss, a kept write lacked its record and its custody](fixed/commit/accepted-loss-keeps-checkpoint.md)
 - [A standby kept writes that an accepted zonal loss had dropped](fixed/commit/standby-copies-dropped-writes.md)
 - [After an accepted zonal loss, a lossless promotion lost later writes](fixed/commit/accepted-loss-repeats-archived-versions.md)
 - [One batch over many keys stopped every replica](fixed/commit/batch-stalls-protocol-thread.md)

@@ -27,8 +27,7 @@ Three kinds of identifier do not derive from the epoch:
 | How does a successor know the epoch? | The command waits out a [lease on the epoch](../../bugs/fixed/commit/paused-replica-misses-loss-epoch.md), and checks the roots of running logs | A read of `cluster` in each takeover, which slows every failover and misses a second handoff |
 | Which writes may be dropped? | Those after the named roots of stopped logs | Those of all attached logs. My first version did that: a running log could then number an invoice in the new epoch and lose it, and healthy fleets got a gap |
 
-A checkpoint or a successor's head can still have a write whose change record the seal drops. The ledger then keeps a write of those last 2 s that the feed lacks, and a read of it gets 410.
-To prevent that, every checkpoint and handoff would wait for a root. Those of [an erasure](../../bugs/fixed/commit/accepted-loss-drops-erasure-record.md) do, and so does [a receipt](../../bugs/fixed/commit/accepted-loss-drops-credit.md).
+[Every checkpoint and handoff](../../bugs/fixed/commit/accepted-loss-keeps-checkpoint.md) waits for a root, and so does [a receipt](../../bugs/fixed/commit/accepted-loss-drops-credit.md).
 The attempt of a message does wait, since [a lost completion blocked later transfers](../../bugs/fixed/commit/accepted-loss-blocks-transfers.md).
 
 ## Cost

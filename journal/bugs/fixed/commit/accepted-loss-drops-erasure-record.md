@@ -8,6 +8,6 @@ Found by an independent tester, a model, on real processes.
 
 **Fix.** On a zonal stream an erasure requests a root. Until that is saved, the key's checkpoints wait, it reserves no round, and its release does not take effect, since a successor's head would have the erasure too. From level 4 on the answer waits as well.
 
-**Rejected.** The same wait for every write would also close the feed's gap for other writes. Each zonal handoff would then take a regional put longer, and a replica with three checkpoints a second would put several times as many roots. Not built; `putsNoHeadBeforeRootHasItsChangeRecords` is an expected failure.
+[A later fix](accepted-loss-keeps-checkpoint.md) extended that wait to every write.
 
 **Tests.** `ZonalTransferLossScenarioTest.checkpointsErasureOnlyOnceRootHasIt` and `handsOffErasureOnlyOnceRootHasIt`. The simulator checks each head of every seed.

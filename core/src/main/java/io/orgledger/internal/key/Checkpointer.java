@@ -2,6 +2,7 @@ package io.orgledger.internal.key;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -48,6 +49,9 @@ final class Checkpointer {
    * is queued, or the states are over theirs.
    */
   private static final long URGENT_SCAN_PAUSE_NANOS_PER_KEY = MICROSECONDS.toNanos(10);
+
+  /** On a zonal stream, the checkpoints of this period share a root (safety rule 64). */
+  private static final long ROOT_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   private static final long FAILURE_PAUSE_NANOS = SECONDS.toNanos(5);
 
@@ -449,13 +453,13 @@ final class Checkpointer {
 
   private void saveCheckpoint(HeldKey held, Checkpoint checkpoint, boolean hasPages) {
     long version = checkpoint.snapshot().getBuffer().getLastVersion();
-    Runnable write = () -> writeHead(held, checkpoint, version, hasPages);
-    Runnable put =
-        held.getListing().hasZonalErasure()
-            ? () -> log.runAfterRegionalSave(/* maxDelayNanos= */ 0, write)
-            : write;
-    // The head's change records are in no log before the acquire (safety rule 49).
-    held.getListing().runAfterAcquire(() -> held.getListing().runAfterSave(version, put));
+    // The head's change records are in no log before the acquire (safety rule 49), and an accepted
+    // loss must drop neither those, nor the custody of a key whose head it keeps (rule 64).
+    log.runAfterRegionalSave(
+        held.getListing(),
+        version,
+        ROOT_DELAY_NANOS,
+        () -> writeHead(held, checkpoint, version, hasPages));
   }
 
   private void writeHead(HeldKey held, Checkpoint checkpoint, long version, boolean hasPages) {

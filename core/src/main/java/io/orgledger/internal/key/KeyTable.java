@@ -157,7 +157,8 @@ public final class KeyTable {
             memory,
             metrics);
     reserver =
-        new RoundReserver(new HeadStore(headReads, scheduler.getRandom()), checkpointer, settings);
+        new RoundReserver(
+            log, new HeadStore(headReads, scheduler.getRandom()), checkpointer, settings);
     purger = new FleetPurger(scheduler, log, backgroundStore, router.getOutbox());
     var pageSweeper = new PageSweeper(scheduler, backgroundStore, stateStore);
     var archive =

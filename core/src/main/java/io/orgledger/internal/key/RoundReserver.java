@@ -4,6 +4,7 @@ import io.orgledger.internal.head.HeadStore;
 import io.orgledger.internal.head.StoredHead;
 import io.orgledger.internal.key.HeldKeyState.Event;
 import io.orgledger.internal.log.LogKeyEntry;
+import io.orgledger.internal.log.LogWriter;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.proto.Snapshot;
 import io.orgledger.internal.state.KeyState;
@@ -15,11 +16,14 @@ import java.util.function.Consumer;
  * journal/decisions/ownership/reserved-rounds.md.
  */
 final class RoundReserver {
+  private final LogWriter log;
   private final HeadStore heads;
   private final Checkpointer checkpointer;
   private final long maxBufferBytes;
 
-  RoundReserver(HeadStore heads, Checkpointer checkpointer, OwnershipSettings settings) {
+  RoundReserver(
+      LogWriter log, HeadStore heads, Checkpointer checkpointer, OwnershipSettings settings) {
+    this.log = log;
     this.heads = heads;
     this.checkpointer = checkpointer;
     // The offer has the head, and the successor decodes it in one event.
@@ -37,7 +41,6 @@ final class RoundReserver {
     if (state == null
         || !held.allowsEvent(Event.START_CHECKPOINT)
         || !held.getHead().allowsReservation()
-        || listing.hasZonalErasure()
         || state.getBufferBytes() > maxBufferBytes) {
       return;
     }
@@ -46,7 +49,7 @@ final class RoundReserver {
     long version = state.getVersion();
     Runnable put = () -> putHead(held, snapshot, successorLogId, token, onReserved);
     // Readers of a reserved head rely on this log's listing (safety rule 37).
-    listing.runAfterAcquire(() -> listing.runAfterSave(version, put));
+    log.runAfterRegionalSave(listing, version, /* maxDelayNanos= */ 0, put);
   }
 
   private void putHead(

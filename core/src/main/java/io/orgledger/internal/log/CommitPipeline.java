@@ -162,6 +162,10 @@ final class CommitPipeline {
   }
 
   void onSpilled(List<DeferredWrites> writes) {
+    if (stream.isZonal() && writes.stream().anyMatch(stored -> stored.key().hasRegionalRelease())) {
+      // The log has attached since that release, whose last writes a root must save (rule 64).
+      stream.detach();
+    }
     accumulator.addStoredWrites(writes);
     hasSpilledForRoot = stream.isRootIntervalOver();
     // The timer may have been set to wait for this spill.
@@ -214,6 +218,10 @@ final class CommitPipeline {
       sendTimer.cancel();
       sendTimer = null;
     }
+  }
+
+  boolean hasZonalAttachment() {
+    return stream.isZonal();
   }
 
   boolean isOnZonalStream() {
@@ -367,6 +375,7 @@ final class CommitPipeline {
     unsavedBatches.add(unsaved);
     if (stream.isZonal()) {
       regionalBarrier.onZonalBatch(unsaved.number);
+      unsaved.markZonalKeys();
     }
     return unsaved;
   }

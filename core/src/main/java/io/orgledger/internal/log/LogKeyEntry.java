@@ -64,8 +64,11 @@ public final class LogKeyEntry implements LoggedRound {
   private @Nullable Runnable onReleased;
   private boolean allowsEarlyEnd;
 
-  /** The erasures that are unsaved, or whose change records only zonal buckets have. */
-  int zonalErasureCount;
+  /** Whether the round accepts no request, and its release waits for a root (safety rule 64). */
+  boolean isAwaitingRoot;
+
+  /** The number of the last zonal batch with the round's acquire or one of its writes, or 0. */
+  long zonalBatchNumber;
 
   /** Whether the next commit has this key in its list. */
   boolean dirty;
@@ -182,20 +185,12 @@ public final class LogKeyEntry implements LoggedRound {
 
   /** Returns whether the round accepts requests: until a batch has its release, or an early end. */
   public boolean isServing() {
-    return listing == Listing.LISTING_ACQUIRED;
+    return listing == Listing.LISTING_ACQUIRED && !isAwaitingRoot;
   }
 
-  /**
-   * Returns whether the key has an erasure that no head may have yet, so neither a successor's: an
-   * accepted loss could drop the change record, which alone makes the archive and the standbys
-   * erase (safety rule 64).
-   */
-  public boolean hasZonalErasure() {
-    return zonalErasureCount > 0;
-  }
-
-  boolean isReleaseRequested() {
-    return onReleased != null;
+  /** Returns whether the release does not wait for a root, so no zonal batch may have a write. */
+  boolean hasRegionalRelease() {
+    return onReleased != null && !isAwaitingRoot;
   }
 
   public boolean isAcquireSaved() {
@@ -208,7 +203,7 @@ public final class LogKeyEntry implements LoggedRound {
 
   /** Returns whether no further write of the round can land (safety rules 2 and 65). */
   public boolean hasEnded() {
-    return !isServing() && isAcquireSaved() && isSaved();
+    return listing != Listing.LISTING_ACQUIRED && isAcquireSaved() && isSaved();
   }
 
   /**
@@ -468,7 +463,7 @@ public final class LogKeyEntry implements LoggedRound {
    * key serves for as long as possible.
    */
   boolean writeRootRecord(int maxRecordBytes, WireBuffer recordCache, WireBuffer output) {
-    if (onReleased != null && listing == Listing.LISTING_ACQUIRED && !hasZonalErasure()) {
+    if (onReleased != null && listing == Listing.LISTING_ACQUIRED) {
       listing = Listing.LISTING_RELEASED;
     }
     int reusedLength = isServing() && cachedRecordVersion == getVersion() ? cachedRecordLength : 0;
@@ -564,11 +559,10 @@ public final class LogKeyEntry implements LoggedRound {
     runReleaseCallbackIfEnded();
   }
 
-  private void runReleaseCallbackIfEnded() {
+  void runReleaseCallbackIfEnded() {
     Runnable released = onReleased;
     if (released != null
-        && (isReleaseSaved()
-            || (allowsEarlyEnd && isAcquireSaved() && isSaved() && !hasZonalErasure()))) {
+        && (isReleaseSaved() || (allowsEarlyEnd && isAcquireSaved() && isSaved()))) {
       listing = Listing.LISTING_RELEASED;
       onReleased = null;
       released.run();

@@ -189,27 +189,7 @@ public final class LogWriter {
       checkInvariant(false, "key=%s: write at released round %d", key.getKey(), key.getRound());
     }
     KeyState state = requireNonNull(key.getState());
-    // The log can attach to a zonal stream before it builds the batch, so every erasure counts.
-    Runnable next =
-        state.getErasure().getVersion() == state.getVersion()
-            ? addZonalErasure(key, onSaved)
-            : onSaved;
-    pipeline.appendWrite(key, changes.appendWrite(key, state, next, onLoggable));
-  }
-
-  /** Returns the task that must run in place of {@code onSaved}. */
-  private Runnable addZonalErasure(LogKeyEntry key, Runnable onSaved) {
-    key.zonalErasureCount++;
-    Runnable onRootSaved =
-        () -> {
-          if (--key.zonalErasureCount == 0 && key.isReleaseRequested()) {
-            pipeline.markDirty(key);
-          }
-        };
-    return () -> {
-      runAfterRegionalSave(/* maxDelayNanos= */ 0, onRootSaved);
-      onSaved.run();
-    };
+    pipeline.appendWrite(key, changes.appendWrite(key, state, onSaved, onLoggable));
   }
 
   /** Returns the times of the batch that was saved last, or whose callbacks are running. */
@@ -217,10 +197,45 @@ public final class LogWriter {
     return pipeline.getLatestCommit();
   }
 
-  /** Ends the round with the next commit, after its last write. */
+  /**
+   * Ends the round with the next commit, after its last write. On a zonal stream, a root with its
+   * acquire and its writes comes first, since a successor would keep those (rule 64).
+   */
   public void releaseKey(LogKeyEntry key, Runnable onSaved) {
-    key.requestRelease(onSaved);
-    pipeline.markDirty(key);
+    if (!pipeline.hasZonalAttachment()
+        && !pipeline.getRegionalBarrier().isOnlyZonal(key.zonalBatchNumber)) {
+      key.requestRelease(onSaved);
+      pipeline.markDirty(key);
+      return;
+    }
+    key.isAwaitingRoot = true;
+    runAfterRegionalSave(
+        key,
+        key.getVersion(),
+        /* maxDelayNanos= */ 0,
+        () -> {
+          key.requestRelease(onSaved);
+          pipeline.markDirty(key);
+          key.runReleaseCallbackIfEnded();
+        });
+  }
+
+  /**
+   * Runs {@code onSaved} once the regional bucket has the acquire of {@code key} and its writes up
+   * to {@code version}, with their change records (rule 64). That may be at once.
+   */
+  public void runAfterRegionalSave(
+      LogKeyEntry key, long version, long maxDelayNanos, Runnable onSaved) {
+    key.runAfterAcquire(
+        () -> key.runAfterSave(version, () -> runAfterRoot(key, maxDelayNanos, onSaved)));
+  }
+
+  private void runAfterRoot(LogKeyEntry key, long maxDelayNanos, Runnable onSaved) {
+    if (pipeline.getRegionalBarrier().isOnlyZonal(key.zonalBatchNumber)) {
+      runAfterRegionalSave(maxDelayNanos, onSaved);
+    } else {
+      onSaved.run();
+    }
   }
 
   /**

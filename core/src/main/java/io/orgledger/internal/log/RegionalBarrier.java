@@ -31,6 +31,10 @@ final class RegionalBarrier {
     lastRootBatchNumber = batchNumber;
   }
 
+  boolean isOnlyZonal(long zonalBatchNumber) {
+    return zonalBatchNumber > lastRootBatchNumber;
+  }
+
   /** Requests a root unless one begins within {@code maxDelayNanos}. */
   void runAfterSave(long maxDelayNanos, Runnable callback) {
     if (lastZonalBatchNumber <= lastRootBatchNumber) {

@@ -40,6 +40,10 @@ final class UnsavedBatch {
     this.writes = writes;
   }
 
+  void markZonalKeys() {
+    keys.forEach(logged -> logged.key().zonalBatchNumber = number);
+  }
+
   int getWriteCount() {
     return writes.size();
   }

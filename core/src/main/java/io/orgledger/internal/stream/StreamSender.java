@@ -584,7 +584,7 @@ public final class StreamSender {
     planner.replaceWriter();
   }
 
-  private void detach() {
+  public void detach() {
     if (hasAttachment()) {
       dropAttachment();
       planner.postponeSearch();

@@ -397,6 +397,7 @@ public final class StoreAudit {
 
   private void auditHead(Head head) throws CorruptObjectException {
     AuditedKey audited = getKey(head.getKey());
+    dependencies.auditHeadVersion(head.getKey(), head.getSnapshot().getBuffer().getLastVersion());
     if (audited.reservedHead != null) {
       auditSkippedRound(audited, audited.reservedHead, head);
     }

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/**
- * Checks that neither the archive nor a custody depends on what only zonal buckets have (rule 64).
- */
+/** Checks that no archive, head or custody depends on what only zonal buckets have (rule 64). */
 final class ZonalDependencyAudit {
   private final Map<String, List<ZonalRecord>> zonalRecordsByKey = new HashMap<>();
   private final Map<String, Long> regionalRoundsByKey = new HashMap<>();
@@ -50,6 +48,14 @@ final class ZonalDependencyAudit {
     check(
         !isOnlyZonal(key, version),
         "rule 64: key=%s: version %d is archived, but only zonal buckets have it",
+        key,
+        version);
+  }
+
+  void auditHeadVersion(String key, long version) {
+    check(
+        !isOnlyZonal(key, version),
+        "rule 64: key=%s: a head has version %d, but only zonal buckets have its record",
         key,
         version);
   }

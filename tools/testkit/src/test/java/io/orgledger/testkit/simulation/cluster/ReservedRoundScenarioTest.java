@@ -76,6 +76,9 @@ class ReservedRoundScenarioTest {
           }
         });
 
+    scenario.store.addRule(
+        request -> request.isPut(HEAD_NAME), StoreFault.NONE, Duration.ofMillis(500));
+
     a.drain(DRAIN_TIMEOUT);
     List<Call> writes = new ArrayList<>();
     for (int index = 0; index < 100 || !b.holdsKey(KEY); index++) {
@@ -85,8 +88,9 @@ class ReservedRoundScenarioTest {
 
     writes.forEach(scenario::waitForResponse);
     assertThat(writes).allMatch(Call::isAcknowledged);
+    // The release waits for one root (safety rule 64).
     assertThat(writes.stream().map(write -> write.getLatency().toMillis()))
-        .allMatch(millis -> millis < REGIONAL_MILLIS);
+        .allMatch(millis -> millis < 2 * REGIONAL_MILLIS);
     assertThat(writes.stream().map(write -> write.getResponse().getRound()).distinct())
         .containsExactlyInAnyOrder(1L, 2L);
     assertThat(headWriters).containsExactly("a");

@@ -10,7 +10,6 @@ import io.orgledger.api.Outbox;
 import io.orgledger.api.Query;
 import io.orgledger.api.RequestId;
 import io.orgledger.api.Write;
-import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.execution.Messages;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.Response;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -126,7 +126,6 @@ class ZonalTransferLossScenarioTest {
   }
 
   @Test
-  @ExpectedFailure(message = "heads with a write whose change record an accepted loss would drop")
   void putsNoHeadBeforeRootHasItsChangeRecords() {
     List<String> headNames = new ArrayList<>();
     scenario.store.addObserver(
@@ -145,6 +144,20 @@ class ZonalTransferLossScenarioTest {
     assertThat(headNames)
         .as("heads with a write whose change record an accepted loss would drop")
         .isEmpty();
+  }
+
+  @Test
+  void startsNextRoundOnlyOnceRootHasLastWrites() {
+    String rootName = ObjectNames.getRootName(senderHolder.getLogId());
+    scenario.store.addRule(
+        request -> request.name().equals(rootName), StoreFault.NONE, Duration.ofMillis(400));
+    senderHolder.drain(TIMEOUT);
+
+    writeUntil(receiverHolder, () -> receiverHolder.holdsKey(Scenario.KEY));
+
+    assertThat(LongStream.rangeClosed(1, scenario.audit.getSavedVersion(Scenario.KEY)))
+        .as("rule 64: the versions that only zonal buckets have")
+        .noneMatch(version -> scenario.audit.isOnlyZonal(Scenario.KEY, version));
   }
 
   private void writeUntilHandoff() {
