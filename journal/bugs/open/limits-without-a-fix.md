@@ -11,7 +11,7 @@ This table has the losses, wrong answers and leaks that no design can remove. Th
 | [A voided invoice is charged](void-of-unanswered-invoice.md) | A lost attempt and a delayed one | The `void` is refused without a confirmation |
 | [MinIO undoes a put](timed-out-put-rolls-back-minio.md), or a bucket is rolled back | An undone put and one that was never sent | That MinIO is refused without `--allow-direct-minio` |
 | A key whose head and creation marker are deleted looks new | That bucket and one in which the key never existed | The deletion of either one is reported from feature level 3 on |
-| A replaced primary that cannot reach its standby saves writes that are lost | A promoted standby and a failed one | It starts no collection, and exits once it reaches the standby |
+| A replaced primary that cannot reach its standby saves writes that are lost | A promoted standby and a failed one | A stopped fleet does not start. A running one starts no collection, and exits once it reaches the standby |
 | At feature level 2, a first submission gets `duplicate` | Its own earlier attempt and another caller's, since an id record in the format of 0.2.0 has no tag | The write is applied once. It ends with level 3 |
 | [Data of 0.1.0](../../../docs/upgrading.md#limits-of-old-data) gives another webhook id, body or run date | The histories that 0.1.0 stored as the same bytes | Each case is listed with its remedy |
 | [A new organization's job needs a confirmation](../fixed/ledger/paused-edit-fails-job-after-old-import.md) after an import | Its first job writes and the repeated ones of an organization that the export lacks | Only if its first job is created, becomes due and is edited in one pause |

@@ -48,7 +48,6 @@ The primary served for the first 13 s of those. The earlier entry has 9.7 s and 
 
 ## Open
 
-- A replica that finds the promotion while its own store is down cannot record it. If the standby is unreachable at its next start, it serves. A repeated `promote` prevents that.
 - Of the seeds 17 to 116 of `StandbySimulation`, 34 and 69 miss the limit of 5 minutes. Their traces show steady progress: one partition has many large records, which appear to be copied one at a time.
 - The comparison checks versions and checksums, not contents. `--primary-lost` reads no pages.
 - The check before the fence does not read the primary's pages. With `--partition`, one process can fence while another still checks its inbox.

@@ -43,7 +43,7 @@ final class PromoteCommand implements Callable<Integer> {
   // when that region is lost (journal/decisions/state/verified-promotion.md).
   @Option(
       names = "--primary-lost",
-      description = "Send no request to the primary, and lose its writes after the cut.")
+      description = "Promote without the primary, and lose its writes after the cut.")
   boolean isPrimaryLost;
 
   // The default. Scripts for release 0.3.0 pass it.

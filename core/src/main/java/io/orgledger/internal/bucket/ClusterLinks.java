@@ -1,8 +1,13 @@
 package io.orgledger.internal.bucket;
 
 import io.orgledger.api.StoreLocation;
+import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.loop.Callbacks;
+import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.proto.ClusterLink;
+import io.orgledger.internal.store.ObjectStore;
 import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
 
 /** Converts between store locations and the links that clusters store of each other. */
 final class ClusterLinks {
@@ -46,5 +51,17 @@ final class ClusterLinks {
       builder.setTrustedCertificates(own.getTrustedCertificates());
     }
     return builder.build();
+  }
+
+  /** Gets the credentials on another thread, and sends no request to the store. */
+  static CompletableFuture<ObjectStore> openFirstShard(
+      EventLoop loop, ClusterLink link, StoreLocation localLocation) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          StoreLocation remote = toLocation(link, localLocation);
+          return new ShardOpener(loop, remote)
+              .openShard(loop, remote.getShards().get(0), new Metrics(), /* metricPrefix= */ "");
+        },
+        Callbacks.createPool());
   }
 }

@@ -1,9 +1,11 @@
 package io.orgledger.internal.bucket;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.api.StoreLocation;
-import io.orgledger.internal.base.Metrics;
+import io.orgledger.internal.base.Lifetime;
+import io.orgledger.internal.history.ArchiveListing;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
@@ -21,6 +23,8 @@ import io.orgledger.internal.store.ObjectStore.Found;
 import io.orgledger.internal.store.ObjectStore.GetRequest;
 import io.orgledger.internal.store.ObjectStore.GetResult;
 import io.orgledger.internal.store.Standbys;
+import io.orgledger.internal.store.StoreClient;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +36,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the {@code cluster} objects of a primary's standbys, so that a replica stops after a
- * promotion that could not fence it. An unreachable standby stops nothing.
+ * promotion that could not fence it. An unreachable standby stops no running fleet.
  */
 public final class PromotionWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PromotionWatch.class);
-  private static final long START_TIMEOUT_SECONDS = 5;
+
+  /** Several times the interval in which a running replica stores an interval object. */
+  private static final long START_TIMEOUT_SECONDS = 20;
+
+  private static final long START_POLL_MILLIS = 500;
   private static final long RECORD_TIMEOUT_SECONDS = 2;
 
   private final EventLoop loop;
@@ -46,6 +54,7 @@ public final class PromotionWatch {
   private final Map<ClusterLink, CompletableFuture<ObjectStore>> storesByLink =
       new ConcurrentHashMap<>();
   private final Set<Long> readingIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, CompletableFuture<Boolean>> answersById = new ConcurrentHashMap<>();
   private final CompletableFuture<ClusterLink> successor = new CompletableFuture<>();
 
   /** {@code bucket} is the primary's. */
@@ -55,18 +64,85 @@ public final class PromotionWatch {
     this.bucket = bucket;
   }
 
-  /** Throws if a standby has been promoted, and records that in the primary. Blocks. */
+  /**
+   * Throws if a standby has been promoted, and records that in the primary. Also throws if a
+   * standby is unreachable and no replica runs: it may have replaced a fleet that was down. Blocks.
+   */
   public void checkStandbys() {
-    CompletableFuture.allOf(
-            bucket.getRecord().getStandbysList().stream()
-                .map(registration -> readStandby(registration.getStandby()))
-                .toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, START_TIMEOUT_SECONDS, SECONDS)
-        .join();
+    List<ClusterLink> unanswered = readUnansweredStandbys();
+    if (!unanswered.isEmpty()) {
+      waitForStandbysOrFleet(unanswered);
+    }
     if (successor.isDone()) {
       recordSuccessor(bucket, successor.join());
       bucket.checkWritable();
     }
+  }
+
+  private void waitForStandbysOrFleet(List<ClusterLink> standbys) {
+    var lifetime = new Lifetime();
+    var fleetProgress = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          var store = new StoreClient(bucket.getStore(), loop, lifetime::isActive);
+          ArchiveListing.readLatestTime(
+              loop, store, time -> pollLatestTime(store, time, fleetProgress));
+        });
+    try {
+      List<ClusterLink> unanswered = standbys;
+      // Counts polls, so that a pause of this process does not end the wait.
+      for (long count = 0; !unanswered.isEmpty() && !successor.isDone(); count++) {
+        if (fleetProgress.isDone()) {
+          return;
+        } else if (count * START_POLL_MILLIS >= SECONDS.toMillis(START_TIMEOUT_SECONDS)) {
+          throw Futures.newFailure(
+              "no replica is running, and the standby %s is unreachable, so it may have replaced this cluster: restore the access to it. If it has not been promoted, 'orgledger replicate --detach --standby-lost' gives it up"
+                  .formatted(Standbys.describeLink(unanswered.get(0))));
+        }
+        unanswered = readUnansweredStandbys();
+      }
+    } finally {
+      loop.execute(lifetime::close);
+    }
+  }
+
+  /** Only a running replica advances the latest time of the history. */
+  private void pollLatestTime(
+      StoreClient store, long firstTime, CompletableFuture<Boolean> fleetProgress) {
+    loop.schedule(
+        MILLISECONDS.toNanos(START_POLL_MILLIS),
+        () ->
+            ArchiveListing.readLatestTime(
+                loop,
+                store,
+                time -> {
+                  if (time > firstTime) {
+                    fleetProgress.complete(true);
+                  } else {
+                    pollLatestTime(store, firstTime, fleetProgress);
+                  }
+                }));
+  }
+
+  /** Returns the standbys that have never answered. Takes one poll interval if there is any. */
+  private List<ClusterLink> readUnansweredStandbys() {
+    List<ClusterLink> standbys =
+        bucket.getRecord().getStandbysList().stream().map(StandbyRegistration::getStandby).toList();
+    for (ClusterLink standby : standbys) {
+      if (!getAnswer(standby).isDone() && !readingIds.contains(standby.getClusterId())) {
+        var unused = readStandby(standby);
+      }
+    }
+    CompletableFuture.allOf(
+            standbys.stream().map(this::getAnswer).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, START_POLL_MILLIS, MILLISECONDS)
+        .join();
+    return standbys.stream().filter(standby -> !getAnswer(standby).isDone()).toList();
+  }
+
+  /** The result completes once a read has shown whether {@code standby} is promoted. */
+  private CompletableFuture<Boolean> getAnswer(ClusterLink standby) {
+    return answersById.computeIfAbsent(standby.getClusterId(), id -> new CompletableFuture<>());
   }
 
   /** Keeps replicas from starting in {@code primary}, also without the standby. Blocks. */
@@ -120,10 +196,7 @@ public final class PromotionWatch {
     long id = standby.getClusterId();
     readingIds.add(id);
     return storesByLink
-        .computeIfAbsent(
-            standby,
-            unused ->
-                CompletableFuture.supplyAsync(() -> openStore(standby), Callbacks.createPool()))
+        .computeIfAbsent(standby, unused -> ClusterLinks.openFirstShard(loop, standby, location))
         .thenCompose(
             store -> {
               var result = new CompletableFuture<GetResult>();
@@ -148,31 +221,28 @@ public final class PromotionWatch {
             });
   }
 
-  /** Blocks for the credentials, but sends no request to the store. */
-  private ObjectStore openStore(ClusterLink standby) {
-    StoreLocation remote = ClusterLinks.toLocation(standby, location);
-    return new ShardOpener(loop, remote)
-        .openShard(loop, remote.getShards().get(0), new Metrics(), /* metricPrefix= */ "");
-  }
-
   /** Returns why {@code result} says nothing about {@code standby}, or null. */
   private @Nullable String inspectRecord(ClusterLink standby, GetResult result) {
-    if (!(result instanceof Found found)) {
-      return result instanceof Failed failure ? failure.reason() : "it has no cluster";
+    if (result instanceof Failed failure) {
+      return failure.reason();
     }
+    String problem = null;
     try {
       ClusterRecord record =
-          ObjectFormat.CLUSTER.decode(ObjectNames.CLUSTER, found.body(), ClusterRecord.parser());
-      if (record.getClusterId() != standby.getClusterId()) {
-        return "it has another cluster";
-      }
-      if (record.getOrigin().getRole() != StandbyOrigin.Role.ROLE_FOLLOWING) {
+          result instanceof Found found
+              ? ObjectFormat.CLUSTER.decode(
+                  ObjectNames.CLUSTER, found.body(), ClusterRecord.parser())
+              : null;
+      if (record == null || record.getClusterId() != standby.getClusterId()) {
+        problem = record == null ? "it has no cluster" : "it has another cluster";
+      } else if (record.getOrigin().getRole() != StandbyOrigin.Role.ROLE_FOLLOWING) {
         LOG.warn("the standby {} has been promoted", Standbys.describeLink(standby));
         successor.complete(standby);
       }
-      return null;
     } catch (CorruptObjectException e) {
       return e.getMessage();
     }
+    getAnswer(standby).complete(true);
+    return problem;
   }
 }

@@ -5,6 +5,7 @@ import static io.orgledger.testkit.simulation.cluster.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.engine.EngineSettings;
 import io.orgledger.internal.head.EndedRound;
@@ -54,6 +55,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicationScenarioTest {
   private static final ClusterLink STANDBY_LINK =
       ClusterLink.newBuilder().setClusterId(1).addUrls("s3://standby/").build();
+  private static final String LOSSY_VERSION = "version after a promotion without the primary";
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -128,6 +130,25 @@ class ReplicationScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(message = LOSSY_VERSION)
+  void promotesWithoutPrimaryWithHeadWriteBeforeCut() {
+    SimulatedReplica taker = scenario.startReplica("b");
+    world.runFor(POLL_INTERVAL);
+    HeldRequest headPut = holdHeadPut(taker);
+    holder.getProcess().crash();
+    scenario.submitWrite(taker);
+    scenario.waitUntil(headPut::isCaptured);
+    landPutAfterFirstCopy(taker, headPut);
+    long savedTime = world.getWallMillis() * 1000;
+    world.runFor(POLL_INTERVAL.multipliedBy(2));
+
+    Promotion.Report report = promoteStandby(/* hasPrimary= */ false);
+
+    assertThat(report.cutTime()).isGreaterThan(savedTime);
+    assertThat(readStandbyVersion()).as(LOSSY_VERSION).isEqualTo(scenario.readStoredVersion(KEY));
+  }
+
+  @Test
   void promotesWithDelayedHeadWriteOfKeyThatOpenLogHasReleased() {
     String preferredName =
         IntStream.iterate(0, index -> index + 1)
@@ -166,10 +187,7 @@ class ReplicationScenarioTest {
   }
 
   /** Seals the log of {@code taker} before the registration, and lands its put after the copy. */
-  private void checkPromotionAfterDelayedPut(
-      SimulatedReplica taker, HeldRequest headPut, LogState custodianState) {
-    long expectedVersion = getHistorySettings().savesRecordsInHeads() ? 2 : 1;
-    long custodianLogId = holder.getLogId();
+  private void landPutAfterFirstCopy(SimulatedReplica taker, HeldRequest headPut) {
     taker.getProcess().crash();
     // This replica seals and archives the logs, but cannot take the key.
     blockHeadRequests("c");
@@ -178,6 +196,13 @@ class ReplicationScenarioTest {
     startReplicator();
     assertThat(readStandbyVersion()).isEqualTo(1);
     headPut.release();
+  }
+
+  private void checkPromotionAfterDelayedPut(
+      SimulatedReplica taker, HeldRequest headPut, LogState custodianState) {
+    long expectedVersion = getHistorySettings().savesRecordsInHeads() ? 2 : 1;
+    long custodianLogId = holder.getLogId();
+    landPutAfterFirstCopy(taker, headPut);
     assertThat(scenario.readStoredVersion(KEY)).isEqualTo(expectedVersion);
     world.runFor(POLL_INTERVAL);
     assertThat(scenario.audit.getRoot(custodianLogId).getState()).isEqualTo(custodianState);
@@ -334,12 +359,16 @@ class ReplicationScenarioTest {
   }
 
   private Promotion.Report promoteStandby() {
+    return promoteStandby(/* hasPrimary= */ true);
+  }
+
+  private Promotion.Report promoteStandby(boolean hasPrimary) {
     SimulatedProcess process = world.startProcess("promoter");
     List<Promotion.Report> reports = new ArrayList<>();
     var promotion =
         new Promotion(
             process,
-            openPrimary(process),
+            hasPrimary ? openPrimary(process) : null,
             standby.createClient(process),
             STANDBY_LINK,
             settings,
