@@ -604,6 +604,19 @@ public final class StoreAudit {
         logId,
         root.getLastBatch(),
         log.getLastBatch());
+    if (root.getAttachment().getZonalSetId() != 0) {
+      // Several batches can land at once, and the next root may have only the first of them.
+      long firstBatch = Math.max(log.getLastBatch() + 1, getRoot(logId).getLastBatch());
+      for (long batch = firstBatch; batch < root.getLastBatch(); batch++) {
+        auditChanges(logId, log, streams.extendRoot(getRoot(logId), batch));
+      }
+    }
+    auditChanges(logId, log, root);
+    earlyEnds.auditReleases(logId, log);
+  }
+
+  private void auditChanges(long logId, LogContents log, Root root)
+      throws CorruptObjectException, InvalidProtocolBufferException {
     for (Map.Entry<String, Long> changed : log.replaceRoot(root, objects).entrySet()) {
       String key = changed.getKey();
       long previousVersion = getSavedVersion(key);
@@ -623,7 +636,6 @@ public final class StoreAudit {
       }
       auditRetention(log, key, /* previousRound= */ changed.getValue());
     }
-    earlyEnds.auditReleases(logId, log);
   }
 
   private void auditRetention(LogContents log, String key, long previousRound) {

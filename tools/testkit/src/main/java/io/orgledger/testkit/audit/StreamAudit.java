@@ -85,6 +85,11 @@ final class StreamAudit {
 
   /** Returns the stored {@code root} with the later batches in the slots from its start slot on. */
   Root extendRoot(Root root) {
+    return extendRoot(root, Long.MAX_VALUE);
+  }
+
+  /** Like the above, up to the batch {@code maxBatch}. */
+  Root extendRoot(Root root, long maxBatch) {
     AttachmentId attachment = root.getAttachment().toBuilder().clearZonalSetId().build();
     TreeMap<Long, StoredBatch> stored = batches.get(attachment);
     if (stored == null) {
@@ -92,7 +97,7 @@ final class StreamAudit {
     }
     stored.headMap(root.getLastBatch(), true).clear();
     Root.Builder extended = root.toBuilder();
-    for (StoredBatch next : stored.values()) {
+    for (StoredBatch next : stored.headMap(maxBatch, true).values()) {
       StreamBatch batch = next.batch();
       if (batch.getNumber() == extended.getLastBatch() + 1
           && next.highestSlot() >= root.getStartSlot()) {
