@@ -39,6 +39,9 @@ Four soaks ran side by side, on eight cores each of an otherwise idle machine. T
 
 The host was busiest in the first round of be875e78, which overstates the gain. In the last two rounds, 85 writes took over 300 ms before, and 39 after.
 
+The queues cost no throughput. Three replicas and the emulator on eight cores, with 1,000 keys, `--latency none --batch 500 --saturate 16000` and 12 s of measurement, alternately:
+be875e78 saved 247, 280 and 287 thousand writes a second with a p99 of 182, 156 and 123 ms, and 35efa873 saved 267, 292 and 300 thousand with 134, 127 and 107 ms.
+
 Strict priority was not built, since a sustained load of other keys would starve the bulk ones. Nor was sending all such keys through the lane of a heavy key, whose window of 256 would limit the busiest keys of a Zipf load.
 
 ## Page faults
