@@ -333,8 +333,9 @@ public final class ArchiveMaintainer {
 
   /**
    * Returns the objects that no partition needs (safety rule 48), without end markers. The last
-   * object of a log stays until its end marker, in case its member object is deleted. So does an
-   * object with an erasure while older records remain, since it speeds up their ingest.
+   * object of an open log stays until its end marker, in case its member object is deleted. A
+   * sealed object does not: no reader awaits its log, so nothing would restore a deleted marker. An
+   * object with an erasure stays while older records remain, since it speeds up their ingest.
    */
   private static List<Interval> listIngestedObjects(List<Interval> intervals, long ingestedTime) {
     Set<Long> endedLogIds = listEndedLogIds(intervals);
@@ -353,7 +354,8 @@ public final class ArchiveMaintainer {
         .filter(interval -> interval.getEndTime() <= ingestedTime)
         .filter(
             interval ->
-                endedLogIds.contains(interval.getLogId())
+                interval.getKind() == Interval.Kind.KIND_SEALED
+                    || endedLogIds.contains(interval.getLogId())
                     || interval.getEndTime()
                         < lastTimesByLogId.getOrDefault(interval.getLogId(), 0L))
         .filter(

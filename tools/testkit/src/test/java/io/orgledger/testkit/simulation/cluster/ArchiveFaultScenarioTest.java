@@ -113,6 +113,32 @@ class ArchiveFaultScenarioTest {
   }
 
   @Test
+  void completesErasureAfterDelayedPutOfSealedObject() {
+    SimulatedReplica holder = scenario.startReplica("a");
+    SimulatedReplica successor = scenario.startReplica("b");
+    scenario.saveWrites(holder, 1);
+    HeldRequest latePut =
+        scenario.store.holdNext(
+            request ->
+                request.isPut(ObjectNames.INTERVAL_PREFIX)
+                    && requireNonNull(HistoryNames.parseIntervalName(request.name())).getKind()
+                        == Interval.Kind.KIND_SEALED);
+    holder.getProcess().crash();
+    world.waitUntil(latePut::isCaptured, ARCHIVE_TIMEOUT);
+    world.runFor(Duration.ofMinutes(20));
+
+    latePut.release();
+    assertThat(objects).containsKey(latePut.getRequest().name());
+    scenario.saveWrite(
+        successor,
+        scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    world.runFor(ARCHIVE_TIMEOUT);
+
+    assertThat(scenario.cluster.getErasures().findPendingErasure(List.of(KEY))).isNull();
+    assertThat(objects).doesNotContainKey(latePut.getRequest().name());
+  }
+
+  @Test
   void reportsDeletedIntervalObjectInFsck() {
     SimulatedReplica holder = scenario.startReplica("a");
     blockIngest();
