@@ -492,6 +492,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The sweeps missed a promoted standby's inbox, and some unsaved large records](fixed/state/sweep-misses-inbox-and-unsaved-record.md)
 - [A change record of over 1 MB whose puts failed stopped all erasures (A28)](fixed/state/failing-large-record-stops-closed-time.md)
 - [Each step of an ingest read large sections again](fixed/state/ingest-rereads-large-sections.md)
+- [A delayed put of a sealed log's object blocked all later erasures](fixed/state/delayed-sealed-object-blocks-erasures.md)
 - [An erasure by a timer kept that timer's input](fixed/state/erasing-timer-keeps-input.md)
 - [The inputs in two kinds of records outlasted an erasure](fixed/state/record-inputs-outlast-erasure.md)
 - [A scan of the retained changes omitted those before a gap](fixed/state/scan-omits-records-before-gap.md)
@@ -572,6 +573,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [The simulator injected a partition after its faults had ended](fixed/testing/simulated-latency-is-a-partition.md)
 - [The audit of early ends failed a correct run](fixed/testing/early-end-audit-counts-batches.md)
 - [The audit missed an offer between two engines](fixed/testing/audit-misses-offer-between-engines.md)
+- [The check of the archive rejected a correct refusal](fixed/testing/check-rejects-undecidable-start.md)
 - [The documents contradicted each other](fixed/testing/documents-contradict-each-other.md)
 - [Checks that had been weakened](fixed/testing/weakened-checks.md)
 - [The archive's first poll built protobuf descriptors during a failover](fixed/testing/archive-poll-builds-descriptors.md)

@@ -1,7 +1,7 @@
 # Seeds that have failed
 
 `orgledger simulate --seed N --trace` replays a seed, but only at the commit that found it. No seed below lost a write or applied one twice.
-At 1856b533, none of 20,000 fresh seeds from 135000000 failed.
+At 1856b533, none of 20,000 fresh seeds from 135000000 failed. At 01cdac0d, none of 7,000 from 752000000 did.
 
 | Seeds | Commit | Cause | State |
 | --- | --- | --- | --- |
@@ -16,5 +16,7 @@ At 1856b533, none of 20,000 fresh seeds from 135000000 failed.
 | 1552; 704005810, 704007160 | 67a2808c; 5693a55b | [A replica that had shed its weight stayed unready in an idle fleet](../fixed/ownership/idle-replica-stays-unready.md) | Fixed |
 | 730000133 | 5693a55b | [A holder did not recognize its own restored head](../fixed/ownership/restored-checkpoint-looks-foreign.md) | Fixed |
 | 730008152 | 5693a55b | [The audit missed an offer between two engines](../fixed/testing/audit-misses-offer-between-engines.md) | Fixed |
-| 741006586 | 3774cb8a | A read by time gets `EXPIRED`. Its start precedes the retention, and a takeover had given the record before it a later time, so the reader cannot exclude a gap. By the code and the trace, the refusal is right and `ArchiveCheck` too strict | Open: the checker is unchanged |
-| 741004764 | 3774cb8a | With a cache of 1 KB, each job of one key took about 27 page reads and a checkpoint. 45 were saved in 31 s, and the check allows 250 ms for each. It resembles [this limit](tiny-budget-misses-job-deadline.md) | Open: not traced further |
+| 741002336 | 3774cb8a | [A delayed put of a sealed log's object blocked all later erasures](../fixed/state/delayed-sealed-object-blocks-erasures.md) | Fixed |
+| 741006586 | 3774cb8a | [The check of the archive rejected a correct refusal](../fixed/testing/check-rejects-undecidable-start.md) | Fixed in the checker |
+| 741009812 | 3774cb8a | One partition got 402 KB of records, and the seed's steps have 467 bytes. Each file takes three requests in a row, and each step of 16 sections reads about 60 earlier ones again. With a longer timeout the erasure completes after 126 s, where the check allows 120 s. With the ingest rule of 5693a55b, in another history, it takes 124 s | Open: the default steps have 8 MB, so the ingest is unchanged |
+| 741004764 | 3774cb8a | With a cache of 1 KB, each job of one key took about 27 page reads and a checkpoint, and the check allows 250 ms for each. With a longer timeout, at 01cdac0d, the key saves one to two jobs a second until all are done, and every check passes. It resembles [this limit](tiny-budget-misses-job-deadline.md) | Open: slow only on tiny pages, so the jobs are unchanged |

@@ -180,15 +180,42 @@ public final class ArchiveCheck {
               afterTime > 0 && endTime > 0 && random.nextBoolean()
                   ? KeyRange.ofTimes(afterTime, endTime)
                   : KeyRange.ofVersions(afterVersion, lastVersion);
-          reader.readKey(
-              latest,
-              range,
-              1 << random.nextInt(6, 16),
-              result -> {
-                checkKeyResult(key, afterVersion, Math.min(lastVersion, latest.version()), result);
-                schedulePoll();
-              });
+          readRange(latest, range, afterVersion, lastVersion);
         });
+  }
+
+  private void readRange(KeyPosition latest, KeyRange range, long afterVersion, long lastVersion) {
+    reader.readKey(
+        latest,
+        range,
+        1 << random.nextInt(6, 16),
+        result -> {
+          String key = latest.key();
+          if (isStartUndecidable(key, range, afterVersion, result)) {
+            readRange(
+                latest, KeyRange.ofVersions(afterVersion, lastVersion), afterVersion, lastVersion);
+          } else {
+            checkKeyResult(key, afterVersion, Math.min(lastVersion, latest.version()), result);
+            schedulePoll();
+          }
+        });
+  }
+
+  /**
+   * Returns whether a read by time was refused for the expired record {@code afterVersion}, which a
+   * takeover gave a time within {@code range} (safety rule 49). Only that record had the earlier
+   * time of its write, so no reader can exclude it. A read by version must still succeed.
+   */
+  private boolean isStartUndecidable(
+      String key, KeyRange range, long afterVersion, ArchiveResult result) {
+    long recordTime = audit.getArchive().getTime(key, afterVersion);
+    return result instanceof ArchiveResult.Gap gap
+        && gap.cause() == ArchiveResult.Cause.EXPIRED
+        && gap.nextVersion() == afterVersion + 1
+        && range.afterTime() > 0
+        && recordTime > range.afterTime()
+        && recordTime
+            <= audit.getArchive().getManifest(HistoryNames.getPartition(key)).getStartTime();
   }
 
   private void checkKeyResult(
