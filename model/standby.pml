@@ -6,7 +6,7 @@
  * Write t has the causal time t, and belongs to one of two keys, each in a partition of its own. Key 0 may be erased.
  * Replica 0 runs from the
  * start, and replica 1 may join at any time. A step that reads and later writes stands for a process that pauses between.
- * The closed time (closure.pml), delayed puts (upload.pml, archive.pml) and imports are not modeled.
+ * The closed time (closure.pml), delayed puts (upload.pml, archive.pml) and imports (import.pml) are not modeled.
  *
  * Key 0 may be unreadable for a while, so that it is stored as missing. Replica 1 may be sealed at any time. No head
  * saves a write while the history is on; under MUTANT_HEAD_SAVES_WRITES a replica that knows of no standby does, even if sealed.

@@ -449,6 +449,7 @@ public final class StoreAudit {
         "rule 34: key=%s: the reserved round %d starts before the release of the round before",
         reserved.getKey(),
         reserved.getRound());
+    dependencies.auditReservedStart(reserved.getKey(), audited.savedVersion);
     audited.roundBaseVersions.add(audited.savedVersion);
     audited.head = reserved;
     audited.reservedHead = null;

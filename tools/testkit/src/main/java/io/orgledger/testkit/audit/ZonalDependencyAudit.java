@@ -60,6 +60,14 @@ final class ZonalDependencyAudit {
         version);
   }
 
+  void auditReservedStart(String key, long version) {
+    check(
+        !isOnlyZonal(key, version),
+        "rule 64: key=%s: a reserved round continues version %d, but only zonal buckets have it",
+        key,
+        version);
+  }
+
   /** The log of the custody loses a later acquire of its own only together with this drop. */
   void auditEndOfCustody(String key, long round, long custodianLogId) {
     check(

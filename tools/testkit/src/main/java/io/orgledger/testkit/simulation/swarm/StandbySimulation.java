@@ -210,6 +210,16 @@ public final class StandbySimulation {
         new TreeSet<>(standby.getFailures()));
   }
 
+  /** Returns whether the cut has a write that was saved after the import of {@code key}. */
+  private boolean isImportedBeforeCut(String key, long cutTime) {
+    return accounts.getVersionsAtImport(key).entrySet().stream()
+        .anyMatch(
+            other ->
+                standbyCheck.getAudit().getArchivedTimes(other.getKey()).entrySet().stream()
+                    .anyMatch(
+                        write -> write.getKey() > other.getValue() && write.getValue() <= cutTime));
+  }
+
   private Result checkStandby(Promotion.Report report) {
     boolean isLossless = !report.origin().getIsLossy();
     List<String> keys = new ArrayList<>(workload.getKeys());
@@ -219,11 +229,14 @@ public final class StandbySimulation {
     long lostWriteCount = 0;
     for (String key : keys) {
       long savedVersion = cluster.getAudit().getSavedVersion(key);
-      // An import is not in the cut, so a lost primary can take it along, with the writes after the
-      // cut.
+      // A lost primary can take along an import that follows the cut.
       boolean mayBeLost =
           accounts.isImported(key)
               && !standby.getStore().getObjects().containsKey(ObjectNames.getHeadName(key));
+      check(
+          !mayBeLost || !isImportedBeforeCut(key, report.cutTime()),
+          "rule 54: key=%s: its import precedes the cut, but is neither copied nor reported",
+          key);
       long minVersion = isLossless ? savedVersion : mayBeLost ? 0 : accounts.getChargedVersion(key);
       standbyCheck
           .checkKey(key, workload.getKeys().contains(key), minVersion)

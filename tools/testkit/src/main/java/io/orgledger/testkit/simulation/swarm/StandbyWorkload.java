@@ -1,5 +1,7 @@
 package io.orgledger.testkit.simulation.swarm;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.orgledger.api.Application;
 import io.orgledger.api.Codec;
 import io.orgledger.api.Command;
@@ -21,7 +23,6 @@ import io.orgledger.testkit.simulation.ledger.StoreInspector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,7 +70,10 @@ final class StandbyWorkload {
   private final StoreWriter importer;
   private final Duration meanGap;
   private final List<String> keys = new ArrayList<>(List.of("account-0", "account-1", "account-2"));
-  private final Set<String> importedKeys = new HashSet<>();
+
+  /** For each imported key, the saved versions of the earlier keys at the end of its import. */
+  private final Map<String, Map<String, Long>> versionsByImportedKey = new HashMap<>();
+
   private final Map<String, Long> chargedVersionsByKey = new HashMap<>();
   private long requestCount;
   private boolean isStopped;
@@ -101,7 +105,12 @@ final class StandbyWorkload {
   }
 
   boolean isImported(String key) {
-    return importedKeys.contains(key);
+    return versionsByImportedKey.containsKey(key);
+  }
+
+  /** Returns the versions that the other keys had saved when the import of {@code key} ended. */
+  Map<String, Long> getVersionsAtImport(String key) {
+    return versionsByImportedKey.getOrDefault(key, Map.of());
   }
 
   /** Returns the highest version of {@code key} whose charge the receiver has had, or 0. */
@@ -155,7 +164,10 @@ final class StandbyWorkload {
                 key, valueBytes, transaction -> transaction.put("imported", new byte[valueBytes]))
             .thenRun(
                 () -> {
-                  importedKeys.add(key);
+                  versionsByImportedKey.put(
+                      key,
+                      keys.stream()
+                          .collect(toMap(other -> other, cluster.getAudit()::getSavedVersion)));
                   keys.add(key);
                 });
   }

@@ -69,7 +69,11 @@ final class StandbyScenario {
   record RunningReplicator(SimulatedProcess process, Replicator replicator) {}
 
   StandbyScenario() {
-    world.getFeatureLevels().setLevel(FeatureLevel.LATEST);
+    this(FeatureLevel.LATEST);
+  }
+
+  StandbyScenario(FeatureLevel level) {
+    world.getFeatureLevels().setLevel(level);
     primary.cluster.setStartListener(this::pollClusterRecord);
     holder = primary.startReplica("a");
     holder.allowFatalError();
