@@ -2,6 +2,7 @@
 
 A fault test must not change so that it passes, and its replacement must be as strict. This review covers each existing test, checker, model and mutant that changed from c0f3bc44 to 0c516d72.
 The reviewer is a model that wrote none of the changes. It read the differences, and ran only [some mutants](#mutants-that-were-run).
+Later reviews follow, and [one table](#still-weaker-at-the-release) has what is still weaker at the release.
 
 No test file and no test case was deleted without a replacement, also not with the old store client (6c0bc691). de4acb6c changed no existing test.
 
@@ -182,3 +183,89 @@ The bounds of `WriterChoiceFleetTest`, `FailoverClassLoadingTest` and `WarmUpTes
 
 The vote [no longer narrows the interval](../../bugs/fixed/time/slow-hosts-outvote-corrected-store.md), which changed `ClockVoteScenarioTest`. Two cases with a skew beyond the maximum are expected failures, and three others step by 10 minutes.
 The mutant `drifting-hosts-outvote-the-store` is gone with the majority that it forged.
+
+## Fifth review
+
+A fifth model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models and mutants from 5693a55b to c5799b94. No CI script changed, no test file was deleted, and the weaker changes are in [the last table](#still-weaker-at-the-release).
+
+### As strict, or justified by a change of behavior
+
+| Test | Reason |
+| --- | --- |
+| `StoreAudit`, zonal batches (01cdac0d) | It audits each batch of a segment, where it audited their sum. A batch that a root has no longer counts as only zonal, which was false |
+| `ArchiveCheck` (c5799b94) | An exemption for one refusal of a read by time. The audit's own times must show that the record has expired, and a read by version must then return the same records. No wrong answer passes |
+| `LivenessCheck` | Stricter: the file of 9454e765 |
+| `GracefulStopTest` | It has both bounds of 9454e765 again. The lost assertion checked a future that the watchdog fails after 1 s; the successor's thread stays blocked until the drain has been measured |
+| `WeightControllerTest`, `Fleets`, `YieldRuleTest` | Two further cases, and an argument with the former behavior |
+| `ArchiveScenarioTest` | It requires the same gap, and now also the two records before it |
+| `ArchiveFaultScenarioTest.reportsProblemWhileClosedTimeDoesNotAdvance` | A failing large record no longer stops the closed time, so failing interval objects do. The assertions are the same, and `BlockedErasureScenarioTest` passes with the former fault |
+| `LargeRecordEncodingTest` | Stricter: one copy in place of three. It compares 200 whole records in place of one value, though none as large |
+| `RestorationTest`, `RestoredRequestTest`, `TransferExportTest`, `BlockedErasureScenarioTest`, `ZonalTransferLossScenarioTest` | Unchanged cases lose `@ExpectedFailure` |
+| `ReplacedPrimaryTest` | The former expected failure passes, and must now name its cause. Its primary has run a replica, where it had only an import. The running replica is a new expected failure |
+| `ErasedRecordTest`, `PausedImportTest`, `EventFloodTest`, `OutboxCausalityScenarioTest`, `ReplicationScenarioTest`, `StandbyScenario` | Another input type, or helpers with a parameter. The former cases keep their assertions |
+| New `@ExpectedFailure` marks | All are on new cases, except the two of `ClockVoteScenarioTest` in the last table |
+| Mutants of rules 6, 33, 34 and 64 | The edits follow the code. Those of rule 64 expect the wider check of every head |
+| `model/loss.pml` | Two further steps, one assertion and two mutants |
+| `MessageDeliveryScenarioTest`, `model/README.md`, from 39132580 to 5693a55b | One further case and an extracted helper. The README did not change |
+
+`RandomResendTest` is new, and its author relaxed its oracle twice. It never lets the invoices bill a unit twice, and the final counts are exact.
+Between those it accepts two delays: a credit may wait for a later period than any so far, and the usage of a voided invoice is billed as a whole, with its undone units, until such a credit.
+
+### Safety rules that changed
+
+| Rule | It had | Added by this review |
+| --- | --- | --- |
+| 64: checkpoints, reserved heads and releases wait for a root | `loss.pml`, the accepted losses of `RecoverySimulation`, the audit of every head, and two source mutants | The audit of a reserved round's start, which puts no head. The mutant `reserved-round-starts-before-root` fails it |
+| 54: the progress names the uncopied imports | A scenario and a source mutant. No model had imports, and `StandbySimulation` excused the loss of any import | `model/import.pml` with four mutants. The simulation excuses only an import that no write of the cut follows |
+| 56: the fence waits for the checks of all partitions; a stopped fleet waits for its standby | Scenarios or tests with emulators, and a source mutant of the first | Nothing. Neither has a model, random faults or an audit check |
+| The clock vote | Scenarios, source mutants and the simulator's clock faults | Nothing. No model has clocks, and guarantees 1 to 4 use none |
+
+### Promises that are weaker than at 9454e765
+
+| Promise in `docs/guarantees.md` | Now | Cause |
+| --- | --- | --- |
+| No object has erased content after 2 minutes | It assumes a working store, undamaged objects, and enough CPU and heap. A delayed put can return a copy | 0.3.0 had the same limits |
+| Every 4xx means that the request is not applied | Except `events_rejected` | The same |
+| Invoice numbers have no gaps | Also except across an accepted data loss | The numbers skip a range, so that none is reused |
+| A promotion loses nothing if the primary responds | It loses nothing or fails | It refuses where 0.3.0 lost writes |
+| A damaged object is never overwritten | The history replaces damaged objects | An erasure must pass them, and a manifest returns to its copy |
+| Jobs are late while the holder's clock and the store's disagree | Also while most peers object to both | The clock vote |
+| No write fails in a rolling deploy | It links to the conditions | They are those of 0.3.0 |
+| After an erasure, an earlier id gets the answer of a retry | It gets the error `erased` | It is still not applied |
+
+Two costs are only in the topic's page: a stopped fleet does not start without its standby, and a zonal handoff waits for a root.
+
+### Edited cases of the testers' scripts
+
+The independent testers' scripts follow the procedures of 0.3.0, and are not in this repository. The edited cases ran at f2113960.
+
+| Case | Edit | Verdict |
+| --- | --- | --- |
+| B6, a repeated promotion | The interrupted `promote` gets `--primary-lost` | As strict: only that flag still freezes the cut. It passes, and the second command's refusal names the frozen cut |
+| B8, B9, B10, after a lossy promotion | `promote` gets `--primary-lost` | As strict: the flag selects the former default. They pass |
+| G2, G8, a damaged history file and a deleted manifest | A manifest's `copy` does not count as a history file | As strict: the same object is damaged or deleted. Both pass, G8 because the feed responds with 503 |
+| G10, U4, a sealed log of level 2 | They wait for level 3 or higher | As strict, since `migrate` now raises to 4. A cluster that stays at level 3 is not covered. Both pass |
+| W15, a job id in an export of 0.1.0 | Only that export's `import` gets `--allow-unverified` | As strict. It passes |
+| L3, restores | The shared restore step gets `--allow-unverified` | As strict: the case that expects a damaged export to be refused does not use that step. Two of its four cases **still show their bugs**, which are documented limits of the data of 0.1.0 |
+| E6, versioning in MinIO | The replica gets `--allow-direct-minio` | Stricter than the unedited case now is: the start must be refused for the versioning. It passes |
+| L1, a partial root put in MinIO | The same flag, for that script alone | As strict. It **still shows its bug**, a known issue |
+| B13, B14 | Replaced by `tools/repro/delayed_head_write.py` | As strict: the same faults, and an acknowledged write must survive even if the primary lacks it. Both forms fail on 0.3.0 and pass now, where the held put saves no write |
+| I4, U2 | Replaced by `tools/repro/restore_repeats_transfers.py` | As strict for the documented procedure. It has the erased receiver, the erased sender, the payout and the new sender, and compares balances and statuses. It fails on 0.3.0 and passes now. The former procedure is not tested |
+| Y15, a past read after two kills | None; it ends with a harness error | Confirmed: no write is acknowledged before the successor's commit. That is no pass. `ArchiveScenarioTest.savesNoRecordedWriteInHead` covers the trigger, and `carriesRecordOfHeadIfSuccessorCrashesBeforeItsAcquire` the heads of 0.3.0. The mutant of each fails it |
+
+### Known issues
+
+Each entry was compared with the tests that are marked `@ExpectedFailure`. Those that only a benchmark shows were not measured again.
+A standby's missing sweeps below level 4, and its stop at a damaged history file, had no such test and did not say so; `StandbyLimitScenarioTest` now has both. A sealed log's damaged run and a damaged manifest have none, and their entries now say so.
+Where an entry lists several variants, its test often has only one. The two expected failures for tiny pages and budgets have no entry, since only the simulator has those settings.
+
+## Still weaker at the release
+
+| Test | Against | What it misses |
+| --- | --- | --- |
+| `StoreAudit`, an early end between two engines of one replica | 5693a55b, which rejected every such handoff | That an offer preceded the head. It still checks the level, the saved writes and the later release |
+| `ClockVoteScenarioTest` | 5693a55b | Jobs no longer run on time while the store's clock, or also the holder's, is over 15 minutes ahead: five passing cases became two expected failures, and others step by 10 minutes. 0.3.0 stopped or ran early there |
+| Clock mutants | 5693a55b | `drifting-hosts-outvote-the-store` is gone with its code, and the unconfirmed hosts' mutant is caught by a refusal in place of a wrong time. Two mutants are new |
+| `ReservedRoundScenarioTest.movesKeyWithOneHeadPutForWhichNoWriteWaits` | 9454e765 | A wait of one regional put: the bound rose from 60 to 120 ms, since the release now waits for a root. The head put takes 500 ms, so a wait for it still fails |
+| `GracefulStopTest` | 9454e765 | An overrun during which the host stalls the process |
+| `WriterChoiceFleetTest`, `IncompleteRecordTest`, `FailoverClassLoadingTest` | Their first forms | [As before](#still-weaker) |
