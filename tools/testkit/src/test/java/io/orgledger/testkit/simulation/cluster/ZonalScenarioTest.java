@@ -430,8 +430,8 @@ class ZonalScenarioTest {
     Call read = cluster.submitStoreRead(KEY);
     writeFor(Duration.ofSeconds(5));
 
-    assertThat(scenario.getHead().getPutCount()).isGreaterThan(firstPutCount + 10);
     assertThat(read.isDone()).isTrue();
+    assertThat(scenario.getHead().getPutCount()).isGreaterThan(firstPutCount + 10);
   }
 
   @Test
