@@ -17,6 +17,6 @@ Found by an independent tester, a model, on real processes of 0.3.0.
 
 **Cost.** An erasure is answered one put later, and its key's answers wait while that put fails. Each feed page needs one more LIST.
 
-**Left.** Level 3 has no markers. A store read can show an erasure in the milliseconds before its marker, while its caller has no answer yet.
+**Left.** Level 3 has no markers. A store read can show an erasure [before its marker](../../open/feed-before-erasure-marker.md), while its caller has no answer yet.
 
 **Tests.** `ErasedContentScenarioTest.omitsErasedRecordsFromFeed` and `answersErasureAtNextHolderOnlyAfterItsMarker`, with the mutants `rule52/*marker*`.

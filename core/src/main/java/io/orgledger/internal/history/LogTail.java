@@ -157,8 +157,7 @@ final class LogTail {
     return addedBytes;
   }
 
-  private static RecordBatch parseBatch(String rootName, ByteString batch)
-      throws CorruptObjectException {
+  static RecordBatch parseBatch(String rootName, ByteString batch) throws CorruptObjectException {
     try {
       return RecordBatch.parseFrom(BatchCompression.decompressBatch(rootName, batch));
     } catch (InvalidProtocolBufferException e) {
