@@ -186,7 +186,7 @@ The mutant `drifting-hosts-outvote-the-store` is gone with the majority that it 
 
 ## Fifth review
 
-A fifth model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models and mutants from 5693a55b to c5799b94. No CI script changed, no test file was deleted, and the weaker changes are in [the last table](#still-weaker-at-the-release).
+A fifth model, which wrote none of the changes, read each removed or changed line of the tests, checkers, models and mutants from 5693a55b to 9ad37eca. No CI script changed, no test file was deleted, and the weaker changes are in [the last table](#still-weaker-at-the-release).
 
 ### As strict, or justified by a change of behavior
 
@@ -194,6 +194,7 @@ A fifth model, which wrote none of the changes, read each removed or changed lin
 | --- | --- |
 | `StoreAudit`, zonal batches (01cdac0d) | It audits each batch of a segment, where it audited their sum. A batch that a root has no longer counts as only zonal, which was false |
 | `ArchiveCheck` (c5799b94) | An exemption for one refusal of a read by time. The audit's own times must show that the record has expired, and a read by version must then return the same records. No wrong answer passes |
+| `ZonalScenarioTest`, a slow store read (4bf60e5c) | The same two assertions in the other order, so that its mutant fails the expected one first |
 | `LivenessCheck` | Stricter: the file of 9454e765 |
 | `GracefulStopTest` | It has both bounds of 9454e765 again. The lost assertion checked a future that the watchdog fails after 1 s; the successor's thread stays blocked until the drain has been measured |
 | `WeightControllerTest`, `Fleets`, `YieldRuleTest` | Two further cases, and an argument with the former behavior |
@@ -218,6 +219,7 @@ Between those it accepts two delays: a credit may wait for a later period than a
 | 64: checkpoints, reserved heads and releases wait for a root | `loss.pml`, the accepted losses of `RecoverySimulation`, the audit of every head, and two source mutants | The audit of a reserved round's start, which puts no head. The mutant `reserved-round-starts-before-root` fails it |
 | 54: the progress names the uncopied imports | A scenario and a source mutant. No model had imports, and `StandbySimulation` excused the loss of any import | `model/import.pml` with four mutants. The simulation excuses only an import that no write of the cut follows |
 | 56: the fence waits for the checks of all partitions; a stopped fleet waits for its standby | Scenarios or tests with emulators, and a source mutant of the first | Nothing. Neither has a model, random faults or an audit check |
+| 52: the feed reads the erasures of late logs | Scenarios and two source mutants | Nothing. No model or audit check changed with it |
 | The clock vote | Scenarios, source mutants and the simulator's clock faults | Nothing. No model has clocks, and guarantees 1 to 4 use none |
 
 ### Promises that are weaker than at 9454e765
