@@ -30,6 +30,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A root that nobody can put blocks its keys (open)](open/root-that-nobody-can-put.md)
 - [Replicas with no better peer in reach stay ready (open)](open/shared-faults-stay-ready.md)
 - [Shared timeouts make replicas of a large fleet withdraw (open)](open/shared-timeouts-withdraw-replicas.md)
+- [Usage that a restore by 0.3.0 has undone can be billed again (open)](open/resend-after-restore-by-old-release.md)
 - [The store's concurrency limit missed its bounds with other seeds (partly fixed)](open/throttling-bounds-by-seed.md)
 - [A put that timed out replaced later puts on MinIO](open/timed-out-put-rolls-back-minio.md)
 - [A seed with a tiny memory budget misses the deadline of jobs](open/tiny-budget-misses-job-deadline.md)
@@ -160,6 +161,8 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A rejection before an import hid the first invoice's events](fixed/ledger/rejection-before-import-hides-events.md)
 - [An import kept an undone record of an id in place of its live one](fixed/ledger/import-merges-undone-ids.md)
 - [Repeated usage was billed again if its order among the invoices was unknown](fixed/ledger/resent-usage-without-version.md)
+- [Each resent event decoded every invoice since its first version](fixed/ledger/resent-event-reads-every-invoice.md)
+- [A restore added an entry for each event job and day, and could not be undone](fixed/ledger/restore-adds-entry-per-job-and-day.md)
 - [The absent receiver of a refunded transfer was listed](fixed/ledger/refunded-receiver-is-listed.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)

@@ -22,7 +22,7 @@ For a repeated event, `EventReplay` applies all those moves to that one event, w
 | The replay, and a refusal of such a target | Chosen |
 
 **Cost.** A restore cannot return to an undone state if an invoice with usage was created since and is paid or collected; the operator resends those writes instead. Nor can it pass a restore of 0.3.0 that has kept such an invoice.
-A restore that inserts such an invoice reads the undone changes once more. A repeated event reads the invoices since its restore. `Restoration.COMMAND` takes a `RestoreRequest`.
+A restore that inserts such an invoice reads the undone changes once more. A repeated event read the invoices since its restore, until [this fix](resent-event-reads-every-invoice.md). `Restoration.COMMAND` takes a `RestoreRequest`.
 
 **Limit.** An event is recognized by its id, and a timer's by its timer, meter and timestamp. Below level 4, the record of an application's own timer does not name it, so its event is new usage.
 

@@ -8,14 +8,18 @@ import io.orgledger.ledger.job.JobRestores;
 import io.orgledger.ledger.job.RunInvoices;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.Invoice.Status;
+import io.orgledger.ledger.proto.UndoneMoves;
 import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.storage.EntryNames;
+import io.orgledger.ledger.usage.MeterSteps;
 import io.orgledger.ledger.usage.RestoredUsage;
 import io.orgledger.ledger.value.InvalidInputException;
 import io.orgledger.ledger.value.Rejections;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +148,7 @@ public final class CollectedInvoices {
       Transaction transaction, List<Invoice> removed, List<Invoice> earlierRemoved) {
     var usage = new RestoredUsage(transaction);
     List<Step> steps = new ArrayList<>();
+    Map<String, List<UndoneMoves.Step>> stepsByMeter = new TreeMap<>();
     for (Invoice invoice : removed) {
       if (invoice.hasUsageBeforeMillis()) {
         var lines = Invoices.getUsageSums(invoice);
@@ -173,19 +178,22 @@ public final class CollectedInvoices {
           Runnable take =
               () -> {
                 List<UsageMove.Meter> meters = usage.takeLines(lines);
-                UsageMoves.recordMove(transaction, current, UsageMove.Kind.KIND_RESTORE, meters);
+                UsageMoves.recordRestoreMove(
+                    transaction, current, UsageMove.Kind.KIND_RESTORE, meters, stepsByMeter);
               };
           steps.add(new Step(current.getNumber(), false, take));
         }
         if (!wasReturned && current.getIsUsageReturned()) {
           steps.add(
               new Step(UsageMoves.getNumberAtVoid(current), true, () -> usage.returnLines(lines)));
-          UsageMoves.recordMove(transaction, current, UsageMove.Kind.KIND_VOID, List.of());
+          UsageMoves.recordRestoreMove(
+              transaction, current, UsageMove.Kind.KIND_VOID, List.of(), stepsByMeter);
         }
       }
     }
     steps.sort(Comparator.comparingLong(Step::lastNumber).thenComparing(Step::isVoid));
     steps.forEach(step -> step.action.run());
     usage.storeUnbilledSums();
+    MeterSteps.storeRestoreSteps(transaction, stepsByMeter);
   }
 }

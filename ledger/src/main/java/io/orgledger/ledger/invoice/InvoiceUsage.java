@@ -5,7 +5,6 @@ import io.orgledger.ledger.proto.DeferredUsage;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
 import io.orgledger.ledger.proto.InvoiceOrBuilder;
-import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.usage.UnbilledUsage;
 import io.orgledger.ledger.usage.UsageSum;
 import io.orgledger.ledger.value.Decimals;
@@ -14,7 +13,6 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -45,7 +43,6 @@ final class InvoiceUsage {
         .setUsageBeforeMillis(beforeMillis)
         .setUsageLineCount(usage.sums().size())
         .addAllUnpricedMeters(usage.unpricedMeters());
-    UsageMoves.recordMove(transaction, invoice, UsageMove.Kind.KIND_CREATION, usage.eventRanges());
     usage
         .deferredFromMillis()
         .forEach(
@@ -57,6 +54,7 @@ final class InvoiceUsage {
         .forEach(
             (meter, sum) ->
                 invoice.addLines(newLine(meter, sum, Objects.requireNonNull(prices.get(meter)))));
+    UsageMoves.recordCreation(transaction, invoice.build(), usage);
   }
 
   /** Makes the usage on the lines of {@code invoice} unbilled again. */
@@ -64,7 +62,7 @@ final class InvoiceUsage {
     if (invoice.hasUsageBeforeMillis()) {
       UnbilledUsage.returnUsage(transaction, getUsageSums(invoice));
       invoice.setIsUsageReturned(true);
-      UsageMoves.recordMove(transaction, invoice, UsageMove.Kind.KIND_VOID, List.of());
+      UsageMoves.recordVoid(transaction, invoice.build());
     }
   }
 

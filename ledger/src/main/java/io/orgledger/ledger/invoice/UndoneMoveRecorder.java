@@ -64,7 +64,11 @@ public final class UndoneMoveRecorder {
       }
     }
     if (!recorder.recordsByMeter.isEmpty()) {
-      recorder.moves.addAll(request.getUnrecordedMovesList());
+      for (UsageMove move : request.getUnrecordedMovesList()) {
+        // It may have taken returned sums of any meter.
+        recorder.moves.add(
+            move.toBuilder().addAllReturnedSumMeters(recorder.recordsByMeter.keySet()).build());
+      }
       changes.forEach(recorder::addFormerValue);
       recorder.storeRecords(MeterSteps.createBranch(transaction.getVersion() - 1, formerUndone));
       UndoneTimerWrites.storeWrites(

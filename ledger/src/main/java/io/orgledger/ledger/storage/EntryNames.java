@@ -54,6 +54,9 @@ public final class EntryNames {
   /** Followed by a meter. The value is an {@code UndoneMoves}. */
   public static final String UNDONE_MOVES_PREFIX = "ox";
 
+  /** Followed by a meter. The value is an {@code UndoneMoves} with steps that follow a restore. */
+  public static final String LATER_MOVES_PREFIX = "oq";
+
   /** Followed by an index in 8 hexadecimal digits. The value is an {@code IncludedEvents}. */
   public static final String INCLUDED_EVENTS_PREFIX = "oz";
 
@@ -140,9 +143,14 @@ public final class EntryNames {
     return USAGE_MOVE_PREFIX + HEX.toHexDigits(version) + HEX.toHexDigits(invoiceNumber) + kind;
   }
 
-  /** Names the {@code TimerWrites} of one day. Timers with equal hash codes share the entry. */
+  /**
+   * Names the {@code TimerWrites} of 8 days and a 64th of the timers, so the number of entries does
+   * not grow with that of the timers.
+   */
   public static String ofTimerWrites(String timerId, int day) {
-    return TIMER_WRITES_PREFIX + HEX.toHexDigits(timerId.hashCode()) + HEX.toHexDigits(day);
+    // Fibonacci hashing spreads the hash codes of similar ids.
+    byte bucket = (byte) ((timerId.hashCode() * 0x9E3779B9) >>> 26);
+    return TIMER_WRITES_PREFIX + HEX.toHexDigits(Math.floorDiv(day, 8)) + HEX.toHexDigits(bucket);
   }
 
   /** Names an invoice that a restore has removed before a kept one. */

@@ -1,10 +1,7 @@
 package io.orgledger.ledger.usage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.orgledger.api.Codec;
-import io.orgledger.api.NameRange;
-import io.orgledger.api.StateView;
+import io.orgledger.api.Transaction;
 import io.orgledger.api.UndoneVersions;
 import io.orgledger.ledger.proto.Invoice;
 import io.orgledger.ledger.proto.InvoiceLine;
@@ -14,11 +11,12 @@ import io.orgledger.ledger.proto.UndoneMoves.Step;
 import io.orgledger.ledger.proto.UsageMove;
 import io.orgledger.ledger.storage.Codecs;
 import io.orgledger.ledger.storage.EntryNames;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Converts a {@link UsageMove} to one step for each meter, which needs no invoice. */
@@ -31,8 +29,6 @@ public final class MeterSteps {
           .thenComparingLong(Step::getSequenceNumber)
           .thenComparing(Step::getKind)
           .thenComparingLong(Step::getInvoiceNumber);
-
-  private static final Codec<UsageMove> MOVE_CODEC = Codecs.of(UsageMove::parseFrom);
 
   private MeterSteps() {}
 
@@ -74,29 +70,54 @@ public final class MeterSteps {
         }
       }
     }
+    if (move.getKind() == UsageMove.Kind.KIND_CREATION) {
+      // Undone events that cancel out have no sum, so nothing has credited them.
+      Set<String> takenMeters = Set.copyOf(move.getReturnedSumMetersList());
+      steps.forEach(
+          (meter, step) -> {
+            if (!takenMeters.contains(meter)) {
+              step.clearSumsStartMillis().clearSumsEndMillis();
+            }
+          });
+    }
     return steps;
   }
 
-  /** Returns the steps of {@code meter} from {@code firstVersion} on that are not undone. */
-  static List<Step> readSteps(StateView view, String meter, long firstVersion) {
-    var range =
-        new NameRange(
-            EntryNames.ofUsageMove(firstVersion, 0, 0),
-            NameRange.ofPrefix(EntryNames.USAGE_MOVE_PREFIX).to());
-    List<UsageMove> moves =
-        view.scan(range, Integer.MAX_VALUE).stream()
-            .map(entry -> MOVE_CODEC.decode(entry.value()))
+  /** Adds the steps of a restore's own moves to the meters that have {@link UndoneMoves}. */
+  public static void storeRestoreSteps(
+      Transaction transaction, Map<String, List<Step>> stepsByMeter) {
+    appendSteps(transaction, EntryNames.UNDONE_MOVES_PREFIX, stepsByMeter);
+  }
+
+  /**
+   * Stores the steps of a creation or void that can move the credit of an undone event. Only a
+   * returned sum or a voided line can have one. They have their own entry, which stays small.
+   */
+  public static void storeLaterSteps(Transaction transaction, UsageMove move, Invoice invoice) {
+    Set<String> takenMeters = Set.copyOf(move.getReturnedSumMetersList());
+    Map<String, List<Step>> stepsByMeter = new TreeMap<>();
+    convertMove(
+            move,
+            invoice,
+            meter -> move.getKind() == UsageMove.Kind.KIND_VOID || takenMeters.contains(meter))
+        .forEach((meter, step) -> stepsByMeter.put(meter, List.of(step.build())));
+    appendSteps(transaction, EntryNames.LATER_MOVES_PREFIX, stepsByMeter);
+  }
+
+  private static void appendSteps(
+      Transaction transaction, String prefix, Map<String, List<Step>> stepsByMeter) {
+    transaction.prefetchValues(
+        stepsByMeter.keySet().stream().map(EntryNames.UNDONE_MOVES_PREFIX::concat).toList());
+    List<String> meters =
+        stepsByMeter.keySet().stream()
+            .filter(meter -> transaction.get(EntryNames.UNDONE_MOVES_PREFIX + meter) != null)
             .toList();
-    view.prefetch(
-        moves.stream().map(move -> EntryNames.ofInvoice(move.getInvoiceNumber())).toList());
-    List<Step> steps = new ArrayList<>();
-    for (UsageMove move : moves) {
-      Invoice invoice = view.get(EntryNames.ofInvoice(move.getInvoiceNumber()), Codecs.INVOICE);
-      convertMove(move, requireNonNull(invoice), meter::equals)
-          .values()
-          .forEach(step -> steps.add(step.build()));
+    transaction.prefetchValues(meters.stream().map(prefix::concat).toList());
+    for (String meter : meters) {
+      UndoneMoves stored = transaction.get(prefix + meter, CODEC);
+      UndoneMoves.Builder moves = stored == null ? UndoneMoves.newBuilder() : stored.toBuilder();
+      transaction.put(prefix + meter, CODEC, moves.addAllSteps(stepsByMeter.get(meter)).build());
     }
-    return steps;
   }
 
   /** Returns the writes up to {@code lastVersion} that are not {@code undone}. */

@@ -5,7 +5,6 @@ import io.orgledger.api.Transaction;
 import io.orgledger.ledger.proto.UndoneMoves;
 import io.orgledger.ledger.storage.EntryNames;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -32,7 +31,11 @@ final class ResentUsage {
       return OptionalLong.empty();
     }
     List<UndoneMoves.Step> steps = new ArrayList<>(undone.getStepsList());
-    steps.addAll(MeterSteps.readSteps(transaction, event.meter(), Collections.min(versions)));
+    UndoneMoves later =
+        transaction.get(EntryNames.LATER_MOVES_PREFIX + event.meter(), MeterSteps.CODEC);
+    if (later != null) {
+      steps.addAll(later.getStepsList());
+    }
     var replay = new EventReplay(event.timestamp().toEpochMilli(), versions, steps);
     undone.getBranchesList().forEach(replay::replayBranch);
     replay.replayBranch(

@@ -19,18 +19,24 @@ import java.util.Set;
  *     later ones and stay unbilled, the time from which they do
  * @param unpricedMeters the meters that have usage in the period and stay unbilled
  * @param eventRanges the meters whose taken events do not end with an element of {@code sums}
+ * @param returnedSumMeters the meters of which it has taken a returned sum
  */
 public record UnbilledUsage(
     Map<String, UsageSum> sums,
     Map<String, Long> deferredFromMillis,
     List<String> unpricedMeters,
-    List<UsageMove.Meter> eventRanges) {
+    List<UsageMove.Meter> eventRanges,
+    List<String> returnedSumMeters) {
   /** Marks the usage of {@code pricedMeters} before {@code beforeMillis} as billed. */
   public static UnbilledUsage takeUsage(
       Transaction transaction, Set<String> pricedMeters, long beforeMillis) {
     var usage =
         new UnbilledUsage(
-            new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+            new LinkedHashMap<>(),
+            new LinkedHashMap<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     Map<String, MeterEntry> meters = new LinkedHashMap<>();
     for (Entry stored :
         transaction.scan(NameRange.ofPrefix(EntryNames.METER_PREFIX), Usage.MAX_METER_COUNT)) {
@@ -51,6 +57,9 @@ public record UnbilledUsage(
       }
       if (isPriced) {
         history.removeBillable(split);
+        if (returned.getSums(meter).stream().anyMatch(split::isBillable)) {
+          usage.returnedSumMeters.add(meter);
+        }
         returned.removeBillable(meter, split);
         entry.markBilled(split);
         transaction.put(EntryNames.ofMeter(meter), entry.encode());

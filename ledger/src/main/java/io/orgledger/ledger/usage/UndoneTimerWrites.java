@@ -30,14 +30,18 @@ public final class UndoneTimerWrites {
 
   static List<Long> listVersions(StateView view, String timerId, UsageEvent event) {
     long millis = event.timestamp().toEpochMilli();
-    return readWrites(view, getEntryName(timerId, millis)).stream()
-        .filter(
-            write ->
-                write.timestampMillis == millis
-                    && write.timerId.equals(timerId)
-                    && write.meter.equals(event.meter()))
-        .map(TimerWrite::version)
-        .toList();
+    TimerWrites stored = view.get(getEntryName(timerId, millis), CODEC);
+    List<Long> versions = new ArrayList<>();
+    for (Series series : stored == null ? List.<Series>of() : stored.getSeriesList()) {
+      if (series.getTimerId().equals(timerId) && series.getMeter().equals(event.meter())) {
+        for (int index = 0; index < series.getVersionsCount(); index++) {
+          if (series.getTimestampsMillis(index) == millis) {
+            versions.add(series.getVersions(index));
+          }
+        }
+      }
+    }
+    return versions;
   }
 
   /** Adds {@code writes} to the stored ones. */
