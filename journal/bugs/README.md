@@ -31,6 +31,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Replicas with no better peer in reach stay ready (open)](open/shared-faults-stay-ready.md)
 - [Shared timeouts make replicas of a large fleet withdraw (open)](open/shared-timeouts-withdraw-replicas.md)
 - [Usage that a restore by 0.3.0 has undone can be billed again (open)](open/resend-after-restore-by-old-release.md)
+- [An undone event can be credited twice, until a later invoice (open)](open/undone-event-is-credited-twice.md)
 - [The store's concurrency limit missed its bounds with other seeds (partly fixed)](open/throttling-bounds-by-seed.md)
 - [A put that timed out replaced later puts on MinIO](open/timed-out-put-rolls-back-minio.md)
 - [A seed with a tiny memory budget misses the deadline of jobs](open/tiny-budget-misses-job-deadline.md)
