@@ -6,6 +6,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [A request's own pages get its write refused (open)](open/own-pages-refuse-write.md)
 - [A step of a clock delays jobs (open)](open/clock-step-delays-jobs.md)
+- [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
 - [The feed returns erased content before the erasure's marker (partly fixed)](open/feed-before-erasure-marker.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
@@ -164,7 +165,6 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [Repeated usage was billed again if its order among the invoices was unknown](fixed/ledger/resent-usage-without-version.md)
 - [Each resent event decoded every invoice since its first version](fixed/ledger/resent-event-reads-every-invoice.md)
 - [A restore added an entry for each event job and day, and could not be undone](fixed/ledger/restore-adds-entry-per-job-and-day.md)
-- [The absent receiver of a refunded transfer was listed](fixed/ledger/refunded-receiver-is-listed.md)
 - [A resent event was billed again beside a kept invoice](fixed/ledger/resent-event-is-billed-again.md)
 - [A restore revived a job beside its pending replacement](fixed/ledger/revived-job-beside-pending-replacement.md)
 - [After one import, an edit in any later pause failed a new job](fixed/ledger/paused-edit-fails-job-after-old-import.md)

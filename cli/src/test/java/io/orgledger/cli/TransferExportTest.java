@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.orgledger.api.Replica;
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.ledger.entry.Transfers;
 import io.orgledger.ledger.webhook.WebhookHandler;
 import java.nio.file.Path;
@@ -90,6 +91,7 @@ class TransferExportTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the organizations after the refund")
   void omitsAbsentReceiverFromListingAfterRefund() throws Exception {
     try (var deployment = new TestDeployment(directory.resolve("source"))) {
       startReplica(deployment);

@@ -136,12 +136,6 @@ public interface StateView {
   /** Returns the writes that reused the request id of an earlier write. */
   IdCollisions getIdCollisions();
 
-  /** Returns whether every write up to {@link #getVersion} is known to be a saved rejection. */
-  default boolean isVacant() {
-    // Only implementations outside this library, such as test doubles, use this body.
-    return false;
-  }
-
   /** Returns the writes that restores have undone. */
   default UndoneVersions getUndoneVersions() {
     // Only implementations outside this library, such as test doubles, use this body.

@@ -60,7 +60,7 @@ public final class Ledger {
         .addCommand(Restoration.COMMAND)
         .addCommand(Organizations.PAUSE)
         .addCommand(Organizations.RESUME)
-        .addQuery(Organizations.IS_PAUSED_UNLESS_VACANT)
+        .addQuery(Organizations.IS_PAUSED)
         .addQuery(Organizations.GET_ERASURE)
         .addQuery(Organizations.GET_ID_COLLISIONS)
         .build();

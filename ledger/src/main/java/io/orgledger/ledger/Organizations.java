@@ -55,24 +55,6 @@ public final class Organizations {
   public static final Query<Empty, Boolean> IS_PAUSED =
       newQuery("org.paused", 1, Codec.EMPTY, PAUSED, (view, none) -> view.isPaused());
 
-  /**
-   * Like {@link #IS_PAUSED}. With the input true, it is rejected with {@code not_found} if the
-   * organization has only saved rejections. A holder of an earlier release ignores the input.
-   */
-  public static final Query<Boolean, Boolean> IS_PAUSED_UNLESS_VACANT =
-      newQuery(
-          IS_PAUSED.getName(),
-          IS_PAUSED.getVersion(),
-          PAUSED,
-          PAUSED,
-          (view, rejectsVacant) -> {
-            if (rejectsVacant && view.isVacant()) {
-              throw new RejectedException(
-                  Rejections.NOT_FOUND, "the organization has no applied write");
-            }
-            return view.isPaused();
-          });
-
   /** Returns the latest erasure; rejected with {@code not_found} if there has been none. */
   public static final Query<Empty, Erasure> GET_ERASURE =
       newQuery(

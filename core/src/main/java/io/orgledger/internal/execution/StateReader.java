@@ -266,11 +266,6 @@ public class StateReader implements StateView {
   }
 
   @Override
-  public boolean isVacant() {
-    return state.findVacantVersion() >= getVersion();
-  }
-
-  @Override
   public UndoneVersions getUndoneVersions() {
     return KeyMetadata.decodeUndoneVersions(overlay.get(StoredNames.UNDONE_VERSIONS));
   }

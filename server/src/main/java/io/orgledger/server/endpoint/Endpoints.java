@@ -1,6 +1,5 @@
 package io.orgledger.server.endpoint;
 
-import io.orgledger.api.Empty;
 import io.orgledger.api.Pauses;
 import io.orgledger.api.Replica;
 import io.orgledger.ledger.Organizations;
@@ -37,7 +36,7 @@ public final class Endpoints {
     var events = new EventMetrics(eventLoopCount);
     var fleet = new FleetEndpoints(replica, memory.getBudget(), drainEnd);
     if (kind == Kind.ADMIN) {
-      fleet.addRoutes(router, Pauses.IS_PAUSED, Empty.INSTANCE);
+      fleet.addRoutes(router, Pauses.IS_PAUSED);
       ApplicationWorkEndpoints.addRoutes(router, owner, fleet);
     } else {
       UsageEndpoints.addRoutes(router, replica, owner, events);
@@ -52,7 +51,7 @@ public final class Endpoints {
       router.markAsQueued("GET /v1/orgs/{org}/");
       new OrganizationEndpoints(replica, owner).addRoutes(router);
       // Replicas of 0.2.0 have only the ledger's query.
-      fleet.addRoutes(router, Organizations.IS_PAUSED_UNLESS_VACANT, /* input= */ true);
+      fleet.addRoutes(router, Organizations.IS_PAUSED);
       fleet.addListing(router, "jobs", JobEndpoints.JOB_LISTING::createQuery);
       fleet.addListing(router, "deliveries", JobEndpoints.DELIVERY_LISTING::createQuery);
       OperationsEndpoints.addDescriptionRoute(router);

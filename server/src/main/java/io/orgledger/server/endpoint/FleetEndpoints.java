@@ -1,5 +1,6 @@
 package io.orgledger.server.endpoint;
 
+import io.orgledger.api.Empty;
 import io.orgledger.api.KeyPartition;
 import io.orgledger.api.MemberInfo;
 import io.orgledger.api.Query;
@@ -11,7 +12,6 @@ import io.orgledger.internal.base.MemoryBudget.Priority;
 import io.orgledger.internal.base.MemoryBudget.Reservation;
 import io.orgledger.json.JsonWriter;
 import io.orgledger.ledger.proto.PageRequest;
-import io.orgledger.ledger.value.Rejections;
 import io.orgledger.server.endpoint.FleetScan.OrgItems;
 import io.orgledger.server.endpoint.Paging.PageQuery;
 import io.orgledger.server.http.Exchange;
@@ -79,9 +79,9 @@ final class FleetEndpoints {
         .allowParameters("limit", "scan_limit", "cursor", "partition", "status");
   }
 
-  <I> void addRoutes(HttpRouter router, Query<I, Boolean> pausedQuery, I input) {
+  void addRoutes(HttpRouter router, Query<Empty, Boolean> pausedQuery) {
     router
-        .addRoute("GET", "/v1/orgs", exchange -> listOrgs(exchange, pausedQuery, input))
+        .addRoute("GET", "/v1/orgs", exchange -> listOrgs(exchange, pausedQuery))
         .allowParameters("limit", "scan_limit", "cursor", "partition");
     router.addRoute("GET", "/v1/lost-heads", this::listLostHeads).allowParameters("partition");
   }
@@ -132,19 +132,16 @@ final class FleetEndpoints {
     return reservation;
   }
 
-  private <I> void listOrgs(Exchange exchange, Query<I, Boolean> pausedQuery, I input) {
+  private void listOrgs(Exchange exchange, Query<Empty, Boolean> pausedQuery) {
     scanOrgs(
         exchange,
-        org -> replica.queryWithoutTakeover(org, pausedQuery, input),
+        org -> replica.queryWithoutTakeover(org, pausedQuery, Empty.INSTANCE),
         FleetEndpoints::renderOrg,
         (json, orgs) -> putItems(json, "orgs", orgs));
   }
 
   private static OrgItems renderOrg(String org, @Nullable QueryResult<Boolean> result) {
     JsonWriter json = new JsonWriter();
-    if (result != null && result.errorCode().equals(Rejections.NOT_FOUND)) {
-      return new OrgItems(org, json.toByteArray(), /* isComplete= */ true);
-    }
     if (result == null || result.value() == null) {
       // Leaving it out would make a month-end run skip it silently.
       json.beginObject().putText("org", org).endObject();
