@@ -6,9 +6,9 @@ Found by an independent tester, a model.
 
 **Cause.** A start ignored a standby that did not answer within 5 s.
 
-**Fix.** A replica starts only once each standby has answered, or the history's latest time has advanced, which shows a running fleet. Otherwise it fails after 20 s. No clock is compared.
+**Fix.** A replica starts only once each standby has answered, or [two new interval objects of one log](delayed-put-starts-replaced-primary.md) show a running fleet. Otherwise it fails after 20 s. No clock is compared.
 
-**Cost.** While the standby's region is down, a joiner waits for up to 5 s as before, but a stopped fleet, also one of a single replica, needs `replicate --detach --standby-lost`.
+**Cost.** While the standby's region is down, a joiner waits for 5 to 10 s, and a stopped fleet, also one of a single replica, needs `replicate --detach --standby-lost`.
 
 **Left.** [Replicas that keep running](../../open/promotion-without-evidence.md), and those that join them.
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orgledger.api.StoreLocation;
 import io.orgledger.internal.base.Lifetime;
-import io.orgledger.internal.history.ArchiveListing;
+import io.orgledger.internal.history.RunningLogWatch;
 import io.orgledger.internal.loop.Callbacks;
 import io.orgledger.internal.loop.EventLoop;
 import io.orgledger.internal.loop.Futures;
@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class PromotionWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PromotionWatch.class);
 
-  /** Several times the interval in which a running replica stores an interval object. */
+  /** Twice the time in which a running replica stores two interval objects. */
   private static final long START_TIMEOUT_SECONDS = 20;
 
   private static final long START_POLL_MILLIS = 500;
@@ -85,8 +85,7 @@ public final class PromotionWatch {
     loop.execute(
         () -> {
           var store = new StoreClient(bucket.getStore(), loop, lifetime::isActive);
-          ArchiveListing.readLatestTime(
-              loop, store, time -> pollLatestTime(store, time, fleetProgress));
+          new RunningLogWatch(loop, store, () -> fleetProgress.complete(true)).start();
         });
     try {
       List<ClusterLink> unanswered = standbys;
@@ -104,24 +103,6 @@ public final class PromotionWatch {
     } finally {
       loop.execute(lifetime::close);
     }
-  }
-
-  /** Only a running replica advances the latest time of the history. */
-  private void pollLatestTime(
-      StoreClient store, long firstTime, CompletableFuture<Boolean> fleetProgress) {
-    loop.schedule(
-        MILLISECONDS.toNanos(START_POLL_MILLIS),
-        () ->
-            ArchiveListing.readLatestTime(
-                loop,
-                store,
-                time -> {
-                  if (time > firstTime) {
-                    fleetProgress.complete(true);
-                  } else {
-                    pollLatestTime(store, firstTime, fleetProgress);
-                  }
-                }));
   }
 
   /** Returns the standbys that have never answered. Takes one poll interval if there is any. */

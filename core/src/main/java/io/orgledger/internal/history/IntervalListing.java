@@ -61,7 +61,7 @@ record IntervalListing(
     listLatestIntervals(store, /* token= */ null, callback);
   }
 
-  private static void listLatestIntervals(
+  static void listLatestIntervals(
       StoreClient store, @Nullable String token, BiConsumer<List<Interval>, Boolean> callback) {
     store.listPage(
         ObjectNames.INTERVAL_PREFIX,
