@@ -19,10 +19,12 @@ import org.slf4j.LoggerFactory;
  */
 final class PromotionCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(PromotionCheck.class);
+  private static final int POLLS_PER_WARNING = 20;
 
   private final Replication replication;
   private final PrimaryLogs logs;
   private final PromotionLosses losses;
+  private long pollCount;
 
   PromotionCheck(Replication replication, PrimaryLogs logs, PromotionLosses losses) {
     this.replication = replication;
@@ -32,7 +34,9 @@ final class PromotionCheck {
 
   /** Passes on the keys that are damaged in the standby, which the promotion copies again. */
   void runChecks(Consumer<Set<String>> onPassed) {
-    markChecked(/* isChecked= */ false, () -> checkStandby(onPassed));
+    // The marks can be those of an earlier attempt. A process that still waits sets its own again.
+    markChecked(
+        ReplicationSettings.ALL_PARTITIONS, /* isChecked= */ false, () -> checkStandby(onPassed));
   }
 
   private void checkStandby(Consumer<Set<String>> onPassed) {
@@ -51,39 +55,45 @@ final class PromotionCheck {
 
   private void checkHistory(Runnable next) {
     if (losses.discardsHistory()) {
-      markChecked(/* isChecked= */ true, () -> waitForPartitions(next));
+      waitForPartitions(next);
     } else {
-      new InboxCheck(replication)
-          .checkArchives(
-              () ->
-                  markChecked(
-                      /* isChecked= */ true, () -> waitForPartitions(() -> checkMembers(next))));
+      new InboxCheck(replication).checkArchives(() -> waitForPartitions(() -> checkMembers(next)));
     }
   }
 
-  private void markChecked(boolean isChecked, Runnable onMarked) {
+  private void markChecked(List<Integer> partitions, boolean isChecked, Runnable onMarked) {
     replication.updateProgress(
         progress ->
             Progress.changePartitions(
-                progress,
-                replication.settings.partitions(),
-                partition -> partition.setIsChecked(isChecked)),
+                progress, partitions, partition -> partition.setIsChecked(isChecked)),
         onMarked);
   }
 
   /** Another process may still read its partitions, or have found damage in them. */
   private void waitForPartitions(Runnable onChecked) {
+    markChecked(
+        replication.settings.partitions(), /* isChecked= */ true, () -> inspectMarks(onChecked));
+  }
+
+  private void inspectMarks(Runnable onChecked) {
     if (replication.getProgress().getPartitionsList().stream().allMatch(Partition::getIsChecked)
         || replication.getStandbyCluster().getOrigin().getRole() != Role.ROLE_FOLLOWING) {
       onChecked.run();
       return;
     }
+    if (pollCount++ % POLLS_PER_WARNING == 0) {
+      LOGGER.warn(
+          "waiting until the other 'promote --partition' processes have checked the partitions {}:"
+              + " start each one that is not running. The primary is not fenced yet",
+          ReplicationSettings.ALL_PARTITIONS.stream()
+              .filter(index -> !replication.getProgress().getPartitions(index).getIsChecked())
+              .toList());
+    }
     replication.scheduler.schedule(
         replication.settings.getPollIntervalNanos(),
         () ->
             replication.updateStandbyCluster(
-                UnaryOperator.identity(),
-                () -> replication.reloadProgress(() -> waitForPartitions(onChecked))));
+                UnaryOperator.identity(), () -> waitForPartitions(onChecked)));
   }
 
   private void checkMembers(Runnable next) {

@@ -104,6 +104,25 @@ class StandbyArchiveScenarioTest {
     assertThat(intact.reports().get(0).origin().getIsLossy()).isFalse();
   }
 
+  @Test
+  void ignoresMarksOfInterruptedAttempt() {
+    Map<Boolean, List<Integer>> shares =
+        ReplicationSettings.ALL_PARTITIONS.stream()
+            .collect(partitioningBy(partition -> partition == HistoryNames.getPartition(KEY)));
+    Attempt interrupted = scenario.startPromotion(true, PromotionLosses.NONE, shares.get(true));
+    world.runFor(Duration.ofMinutes(1));
+    interrupted.process().crash();
+    String name = scenario.damageStandbyObject(other -> other.matches(FILE_PATTERN));
+
+    scenario.startPromotion(true, PromotionLosses.NONE, shares.get(false));
+    world.runFor(Duration.ofMinutes(1));
+    Attempt damaged = scenario.startPromotion(true, PromotionLosses.NONE, shares.get(true));
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(scenario.getPrimaryRecord().hasSuccessor()).as("rule 56: the fence").isFalse();
+    assertThat(damaged.failures()).singleElement().asString().contains(name);
+  }
+
   private void assertRefused(String name) {
     assertThat(scenario.expectFailure(/* hasPrimary= */ true, PromotionLosses.NONE))
         .contains(name, "--discard-history", "The primary was not fenced");
