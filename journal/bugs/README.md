@@ -331,6 +331,9 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [`lossless true` with a damaged history of the standby](fixed/operations/promotion-keeps-damaged-history.md)
 - [A promotion that waited for an accepted zonal loss reused invoice numbers](fixed/operations/promotion-misses-accepted-loss.md)
 - [A replaced primary started again while it could not reach its standby](fixed/operations/stopped-primary-starts-unchecked.md)
+- [One delayed put of a dead replica let a replaced primary start](fixed/operations/delayed-put-starts-replaced-primary.md)
+- [`promote --partition` trusted the checks of an earlier attempt](fixed/operations/promotion-trusts-old-marks.md)
+- [`promote --primary-lost` refused an intact standby right after a large import](fixed/operations/finished-import-refuses-promotion.md)
 - [A backlog of records starved a standby's first copy](fixed/operations/backlog-starves-first-copy.md)
 - [A standby that was created again blocked webhooks and erasures](fixed/operations/recreated-standby-blocks-primary.md)
 - [No retry sent a webhook that a lossy promotion had parked](fixed/operations/parked-webhook-cannot-be-retried.md)

@@ -11,6 +11,6 @@ Found by a developer, a model, by reading.
 **Second fix.** That wait left out `StoreWriter`, and an import that ended with the warning. A shipment now lists the requests before it advances the cut, and stores the first 100 in the progress.
 `promote --primary-lost` compares those with the heads, and stores the uncopied ones as missing. A longer listing needs `--allow-incomplete` too. A flag alone was rejected, since it stays set for a while after the last copy.
 
-**Cost.** The lag grows by one or two listings of the primary, which the partitions share. For 1.5 s after the last copy of a large import, a promotion still needs the flag.
+**Cost.** The lag grows by one or two listings of the primary, which the partitions share.
 
 **Test.** `StandbyCommandsTest.endsAnImportOnlyOnceTheStandbyHasItsCopy`, `UncopiedImportScenarioTest`

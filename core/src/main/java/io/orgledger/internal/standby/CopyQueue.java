@@ -134,20 +134,33 @@ final class CopyQueue {
         });
   }
 
-  /** Copies some of the listed imports, and reports whether any was left. */
-  void copyNextImports(Consumer<Boolean> callback) {
+  /**
+   * Copies some of the listed imports, and reports whether any was left.
+   *
+   * @param beforeLastDeletion runs while only one listed request remains, for which an importer
+   *     still waits
+   */
+  void copyNextImports(Consumer<Runnable> beforeLastDeletion, Consumer<Boolean> callback) {
     List<CopyRequest> batch = new ArrayList<>();
     while (batch.size() < replication.settings.getCopyBatchSize() && !importRequests.isEmpty()) {
       batch.add(importRequests.remove());
     }
+    Runnable onDeleted = () -> callback.accept(!batch.isEmpty());
     copyKeys(
         batch,
-        failed ->
-            deleteRequests(
-                replication.createPrimaryClient(),
-                getImportPrefix(),
-                batch,
-                () -> callback.accept(!batch.isEmpty())));
+        failed -> {
+          if (batch.isEmpty() || !importRequests.isEmpty()) {
+            deleteImportRequests(batch, onDeleted);
+          } else {
+            Runnable deleteLast = () -> deleteImportRequests(batch.subList(0, 1), onDeleted);
+            deleteImportRequests(
+                batch.subList(1, batch.size()), () -> beforeLastDeletion.accept(deleteLast));
+          }
+        });
+  }
+
+  private void deleteImportRequests(List<CopyRequest> requests, Runnable onDeleted) {
+    deleteRequests(replication.createPrimaryClient(), getImportPrefix(), requests, onDeleted);
   }
 
   /** Repeats the copies of the keys that are stored as missing. */

@@ -130,7 +130,10 @@ final class PartitionFinisher {
     Runnable copyImports =
         () ->
             copies.listImports(
-                () -> repeatStep(copies::copyNextImports, () -> copies.copyMissingKeys(apply)));
+                () ->
+                    repeatStep(
+                        callback -> copies.copyNextImports(Runnable::run, callback),
+                        () -> copies.copyMissingKeys(apply)));
     copies.replaceDamagedKeys(damagedKeys, () -> repeatStep(copies::seedNextPage, copyImports));
   }
 

@@ -112,6 +112,17 @@ public final class Progress {
         : progress.toBuilder().setPendingImports(imports).build();
   }
 
+  /** Also makes the truncated listings that have begun obsolete. No effect on a frozen cut. */
+  static StandbyProgress replaceTruncatedImports(
+      StandbyProgress progress, StandbyProgress.PendingImports imports) {
+    if (isFrozen(progress)) {
+      return progress;
+    }
+    StandbyProgress next =
+        progress.toBuilder().setImportGeneration(progress.getImportGeneration() + 1).build();
+    return next.getPendingImports().getIsTruncated() ? recordPendingImports(next, imports) : next;
+  }
+
   static StandbyProgress recordApplication(
       StandbyProgress progress,
       int partition,

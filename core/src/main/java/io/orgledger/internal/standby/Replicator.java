@@ -143,6 +143,7 @@ public final class Replicator {
       copies.seedNextPage(
           hasSeeded ->
               copies.copyNextImports(
+                  shipper::replaceTruncatedImports,
                   hasImported -> {
                     if (!hasSeeded && !hasImported) {
                       idExpirer.checkNextPage(this::scheduleApplyStep);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Copies the closed records of some partitions to the inbox, and so advances the cut. */
@@ -159,6 +160,34 @@ final class Shipper {
                     onTransientFailure));
   }
 
+  /**
+   * Replaces a truncated listing of imports in the progress, unless the current one is truncated
+   * too. No process can then save a truncated listing that it has begun earlier.
+   */
+  void replaceTruncatedImports(Runnable onDone) {
+    long time = replication.getProgress().getPendingImports().getTime();
+    pendingImports.listImports(
+        imports -> {
+          if (imports.getIsTruncated()) {
+            onDone.run();
+            return;
+          }
+          replication.updateProgress(
+              current ->
+                  Progress.replaceTruncatedImports(
+                      current, imports.toBuilder().setTime(time).build()),
+              () -> {
+                StandbyProgress saved = replication.getProgress();
+                // The progress keeps a listing of a later time.
+                if (saved.getPendingImports().getIsTruncated() && !Progress.isFrozen(saved)) {
+                  replaceTruncatedImports(onDone);
+                } else {
+                  onDone.run();
+                }
+              });
+        });
+  }
+
   private void saveShipment(int partition, InboxWriter.Position position, Runnable onSaved) {
     UnaryOperator<StandbyProgress> shipment =
         current -> Progress.recordShipment(current, partition, position);
@@ -169,12 +198,24 @@ final class Shipper {
       return;
     }
     long time = Math.max(position.shippedTime(), known.getTime());
+    long generation = replication.getProgress().getImportGeneration();
     pendingImports.listImports(
-        imports ->
-            replication.updateProgress(
-                current ->
-                    Progress.recordPendingImports(
-                        shipment.apply(current), imports.toBuilder().setTime(time).build()),
-                onSaved));
+        imports -> {
+          Predicate<StandbyProgress> isObsolete =
+              current -> imports.getIsTruncated() && current.getImportGeneration() != generation;
+          replication.updateProgress(
+              current ->
+                  isObsolete.test(current)
+                      ? current
+                      : Progress.recordPendingImports(
+                          shipment.apply(current), imports.toBuilder().setTime(time).build()),
+              () -> {
+                if (isObsolete.test(replication.getProgress())) {
+                  saveShipment(partition, position, onSaved);
+                } else {
+                  onSaved.run();
+                }
+              });
+        });
   }
 }

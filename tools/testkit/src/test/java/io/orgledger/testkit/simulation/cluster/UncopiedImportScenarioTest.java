@@ -7,6 +7,7 @@ import io.orgledger.api.StoreWriter.ImportStatus;
 import io.orgledger.internal.direct.DirectStoreWriter;
 import io.orgledger.internal.standby.Promotion.Report;
 import io.orgledger.internal.standby.PromotionLosses;
+import io.orgledger.internal.standby.StandbyNames;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.testkit.simulation.SimulatedProcess;
 import io.orgledger.testkit.simulation.SimulatedWorld;
@@ -61,6 +62,56 @@ class UncopiedImportScenarioTest {
   @Test
   void acceptsLargeImportThatIsCopiedAfterLastShipment() {
     assertCopiedImportAccepted(LARGE_KEY_COUNT);
+  }
+
+  @Test
+  void acceptsLargeImportOnceItsLastRequestIsDeleted() {
+    importWithoutCopies(LARGE_KEY_COUNT);
+    finishImport();
+    stopReplicator();
+
+    Report report = scenario.expectPromotion(/* hasPrimary= */ false, PromotionLosses.NONE);
+
+    assertThat(report.incompleteKeys()).isEmpty();
+  }
+
+  @Test
+  void acceptsLargeImportWhoseListingAnotherReplicatorSavesLate() {
+    SimulatedProcess slow = scenario.startReplicator(Duration.ofSeconds(2)).process();
+    importWithoutCopies(LARGE_KEY_COUNT);
+    scenario.holder.getProcess().crash();
+    world.runFor(SHIPPING_TIME);
+    scenario.standby.addRule(
+        request ->
+            request.clientAddress().equals(slow.getAddress())
+                && request.name().equals(StandbyNames.PROGRESS),
+        StoreFault.FAIL,
+        Duration.ZERO);
+    world.runFor(SHIPPING_TIME);
+    slow.pause();
+    finishImport();
+    stopReplicator();
+    world.getStore().disconnectClient(slow.getAddress());
+    slow.resume();
+    world.runFor(SHIPPING_TIME);
+    slow.crash();
+
+    Report report = scenario.expectPromotion(/* hasPrimary= */ false, PromotionLosses.NONE);
+
+    assertThat(report.incompleteKeys()).isEmpty();
+  }
+
+  /** Returns as soon as no copy request is left, which ends the wait of an importer. */
+  private void finishImport() {
+    String prefix =
+        StandbyNames.getImportPrefix(
+            scenario.getPrimaryRecord().getStandbys(0).getStandby().getClusterId());
+    scenario.standby.heal();
+    world.waitUntil(
+        () ->
+            world.getStore().getObjects().keySet().stream()
+                .noneMatch(name -> name.startsWith(prefix)),
+        TIMEOUT);
   }
 
   private void assertCopiedImportAccepted(int keyCount) {
