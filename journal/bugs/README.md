@@ -19,6 +19,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A quick deploy of four replicas at the next scale's density failed writes (open)](open/deploy-at-double-density.md)
 - [Key moves on saturated cores delay writes by over 10 s (open)](open/key-moves-saturate-cores.md)
 - [Two kills quarantined a correct operation for good](open/kills-quarantine-correct-operation.md)
+- [Polls that were 1 s apart missed a late quarantine entry](open/poll-misses-latest-quarantine-entry.md)
 - [Each retry of a write that a proxy refused sealed a replica](open/late-413-seals-replicas.md)
 - [One batch of too many new keys is refused only at its timeout (open)](open/one-batch-of-new-keys-times-out.md)
 - [Seeds that have failed](open/seeds-that-fail.md)

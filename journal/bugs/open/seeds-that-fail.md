@@ -1,7 +1,7 @@
 # Seeds that have failed
 
 `orgledger simulate --seed N --trace` replays a seed, but only at the commit that found it. No seed below lost a write or applied one twice.
-At 1856b533, none of 20,000 fresh seeds from 135000000 failed. At 01cdac0d, none of 7,000 from 752000000 did.
+At 1856b533, none of 20,000 fresh seeds from 135000000 failed. At 01cdac0d, none of 7,000 from 752000000 did. At 25fa25c9, one of 10,000 from 763000000 did.
 
 | Seeds | Commit | Cause | State |
 | --- | --- | --- | --- |
@@ -21,3 +21,4 @@ At 1856b533, none of 20,000 fresh seeds from 135000000 failed. At 01cdac0d, none
 | 741009812 | 3774cb8a | One partition got 402 KB of records, and the seed's steps have 467 bytes. Each file takes three requests in a row, and each step of 16 sections reads about 60 earlier ones again. With a longer timeout the erasure completes after 126 s, where the check allows 120 s. With the ingest rule of 5693a55b, in another history, it takes 124 s | Open: the default steps have 8 MB, so the ingest is unchanged |
 | 741004764 | 3774cb8a | With a cache of 1 KB, each job of one key took about 27 page reads and a checkpoint, and the check allows 250 ms for each. With a longer timeout, at 01cdac0d, the key saves one to two jobs a second until all are done, and every check passes. It resembles [this limit](tiny-budget-misses-job-deadline.md) | Open: slow only on tiny pages, so the jobs are unchanged |
 | `PromotionScenarioTest`, `-DstandbySeed=34` | f2113960 | A standby was far behind, and the promotion exceeded the check's 5 minutes. With a longer timeout it ends after 582 s, and every check passes. The other seeds up to 48 pass | Open: slow, and not traced further |
+| 763007913 | 25fa25c9 | [Polls that were 1 s apart missed a late quarantine entry](poll-misses-latest-quarantine-entry.md) | Open |

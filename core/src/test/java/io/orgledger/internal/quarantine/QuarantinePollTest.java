@@ -2,6 +2,7 @@ package io.orgledger.internal.quarantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.ManualScheduler;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.store.ForwardingObjectStore;
@@ -9,6 +10,7 @@ import io.orgledger.internal.store.InMemoryObjectStore;
 import java.time.Duration;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +22,33 @@ class QuarantinePollTest {
   @ParameterizedTest
   @ValueSource(ints = {1100, 1500, 1900, 2100, 2500})
   void pollsWithinOneSecondAfterEachOfManyFailures(int failureIntervalMillis) {
+    QuarantineTable table = startTable();
+
+    for (int index = 0; index < 100; index++) {
+      table.onMemberFailed();
+      int previousCount = pollCount;
+      scheduler.runFor(Duration.ofMillis(1001));
+      assertThat(pollCount).as("polls after failure %d", index).isGreaterThan(previousCount);
+      scheduler.runFor(Duration.ofMillis(failureIntervalMillis - 1001));
+    }
+  }
+
+  /** An entry can be stored 1.5 s after the first run, and a third holder can run after 2.5 s. */
+  @Test
+  @ExpectedFailure(message = "polls before the third run")
+  void pollsBetweenLatestEntryAndThirdRunAfterManyFailures() {
+    QuarantineTable table = startTable();
+
+    for (int index = 0; index < 1000; index++) {
+      table.onMemberFailed();
+      int previousCount = pollCount;
+      // The put of the entry and the get of the poll take the remaining 100 ms.
+      scheduler.runFor(Duration.ofMillis(900));
+      assertThat(pollCount).as("polls before the third run").isGreaterThan(previousCount);
+    }
+  }
+
+  private QuarantineTable startTable() {
     var store =
         new ForwardingObjectStore(new InMemoryObjectStore(new TreeMap<>(), scheduler::execute, 1)) {
           @Override
@@ -30,13 +59,6 @@ class QuarantinePollTest {
         };
     var table = new QuarantineTable(scheduler, store, new Metrics());
     table.start(/* processId= */ 1, () -> {});
-
-    for (int index = 0; index < 100; index++) {
-      table.onMemberFailed();
-      int previousCount = pollCount;
-      scheduler.runFor(Duration.ofMillis(1001));
-      assertThat(pollCount).as("polls after failure %d", index).isGreaterThan(previousCount);
-      scheduler.runFor(Duration.ofMillis(failureIntervalMillis - 1001));
-    }
+    return table;
   }
 }
