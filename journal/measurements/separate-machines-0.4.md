@@ -104,3 +104,39 @@ The script's limit for late machines ended its wait before most replicas were re
 | Membership bytes per replica and second | 30,223 |
 
 **Answer 5: they start, but not quietly.** Each replica had under 0.4 of a core, and 1,726 stalls of a protocol thread were logged. Replicas sealed each other or withdrew, and 562 changes of weight followed. One sample shortly before the measured period found over a tenth of them unready.
+
+### 400 replicas at half the load, at 9d07fb00
+
+**The planned run was not made.** Requests for 894 and for 748 cores found no machines, and took 83 core-hours. The run therefore had 528 cores, a million keys and 75,000 writes a second, and took 175 core-hours. Its figures do not compare directly with those above.
+It had 16 generators, 16 emulators, 32 replicas on machines of their own, and four replicas on each of 92 four-core machines. `SHARED_KEYS` was 4, the pause took 30 s, and three replicas were cut off for 15 s. The three machines with the most stolen time in the preload were replaced.
+Replica machines still lost a median 5% of their time, and up to 50%. Later commits change restores, promotions, the start beside a standby, the feed and the archive's deletions.
+
+One generator's machine lost a third of its time, and was saturated until second 33. Its writes took up to 32 s, and it had 321,000 of the 328,000 connection failures. Times in ms.
+
+| Figure | Target | All generators | Without that one |
+| --- | --- | --- | --- |
+| Wrong totals after SIGKILL of all replicas | 0 | 0 of 937,556 | |
+| The recorded history of 62,500 keys | No violation | None in 1.36 million attempts | |
+| Failed writes | 0 | 0 of 20.8 million | |
+| p50; p99 before the first fault | ; 110 | 80; 10,093 | 78; 182 |
+| Write p99 in 32 restarts (`--period 20 139`) | 110 | 338 | 219 |
+| **Handoff p99** in them | 130 | **692** | **582** |
+| The same for keys of drains; of joins; other keys that moved | | 3,392; 358; 627 | 205; 453; 655 |
+| Slowest write of the deploy | 750 | 12,452 | 2,802 |
+| Replicas sealed without an injected fault | 0 | 5, of which 2 before the measured period | |
+| First second after a kill; after that of the four replicas with `org-0` | 400 | 1,131; 510 | |
+| After a pause | 1,500 | 1,409 | |
+| Slowest write from the partition to 3 s after it | | 3,211 | |
+| Write p99 with one of 16 shards 600 ms late | | 1,057, with no seal | |
+| **First second after the loss of a third** | 2,000 | **14,287.** The slowest write took 15,335 | |
+| Dollars per million writes before the first fault | 0.10 | 0.163 | |
+| Restart to ready: median; longest | 6,000 | 7,653; 18,897 | |
+| SIGTERM to exit: median; longest | 15,000 | 8,583; 13,660 | |
+| Membership bytes per replica and second | | 16,358 | |
+
+[Where the time went](where-the-time-goes.md#400-replicas-at-half-the-load-9d07fb00).
+
+**Answer 6: the totals are exact and no write failed, but two conditions are missed.**
+
+- **Writes waited over 10 s after the loss of a third**, where the first run had at most 6.5 s. The recorder's keys all accepted writes within 10 s. Whether the denser machines or a change of the code caused the difference is not known.
+- **Five replicas were sealed without an injected fault.** Four gave up their keys with 26 to 69% of a core, and one was suspected on a machine that lost about 40% of its time. The two in the measured period that gave up delayed writes by at most 4.1 s; the first run had 11 s.

@@ -187,7 +187,7 @@ Times in seconds, and shares as for 100 replicas. The disk took at most 0.04%.
 
 ## One machine after the changes of 0.4.0, 98689714
 
-**The changes have not run on separate machines.** These are three runs on 32 cores that alternated with 0.3.0, with 10 restarts each. No write failed, and all totals were exact. The host withheld 49 core-seconds in the first run of 0.3.0, and at most 4 in the others.
+These are three runs on 32 cores that alternated with 0.3.0, with 10 restarts each. No write failed, and all totals were exact. The host withheld 49 core-seconds in the first run of 0.3.0, and at most 4 in the others.
 
 ```sh
 KEYS=40000 RATE=15000 KEY_SIZE_SCALE=0.01 WARM_UP=15s DURATION=45s benchmarks/failover.sh rolling-restart --request-ids 400
@@ -216,3 +216,41 @@ The median cost is 6% higher, and 10% more keys moved within the period. The sta
 Half, 90% and all of the starts took 3.0, 3.8 and 3.8 s, and of the drains 8.5, 13.3 and 13.4 s. On one machine, the handoff p99 is now within 5 ms of that of keys that do not move, and both wait for the store.
 
 At 5693a55b, three more alternating runs had a handoff p99 of 86, 89 and 88 ms, against 101, 91 and 93 for 0.3.0. The cost was $0.335, $0.333 and $0.342, against $0.325, $0.336 and $0.336. The host withheld 33 core-seconds in the first run of 0.3.0, and at most 11 in the others.
+
+## 400 replicas at half the load, 9d07fb00
+
+[That run](separate-machines-0.4.md#400-replicas-at-half-the-load-at-9d07fb00) has this release's changes together, so it shows no change's own gain. The limits are those for 100 replicas. The first three rows omit the saturated generator.
+
+| Write | Limit p50; p99 | Measured p50; p99 | Ratio |
+| --- | --- | --- | --- |
+| Steady | 38; 108 | 78; 182 | 2.1; 1.7 |
+| In the deploy | 38; 108 | 78; 219 | 2.1; 2.0 |
+| To a key that changed its owner then | 38; 108 | 100; 582 | 2.6; 5.4 |
+| To a killed replica's keys, first second | ; 233 | 475; 1,131 | ; 4.9 |
+| To a paused replica's keys | ; 1,233 | 102; 1,409 | ; 1.1 |
+| To the keys of a killed third | ; 233 | 1,655; 14,287 | ; 61 |
+
+| Writes | Total | queue | retry | forward | key_wait | load | batch_wait | stream_travel | slot_wait | segment_put | fallback_wait and root_put |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Deploy, typical | 71 | 1 | 0 | 7 | 0 | 0 | 10 | 5 | 5 | **43** | 1 |
+| Deploy, slowest 1% | 213 | 8 | 1 | **74** | 1 | 0 | 16 | 31 | 12 | 57 | 12 |
+| The same, waited for a key, slowest 1% | 583 | 6 | 155 | 69 | **272** | 0 | 16 | 6 | 5 | 53 | 0 |
+| A third, first second, waited for a key, typical | 1,552 | 49 | 343 | 207 | **813** | 18 | 25 | 20 | 8 | 47 | 21 |
+| The same, slowest 1% | 9,233 | 43 | **6,550** | 172 | 2,206 | 96 | 97 | 3 | 1 | 6 | 61 |
+
+Times in seconds, and shares of the machines in percent. The disk took at most 0.1%.
+
+| Phase | Replicas | Half | 90% | Last | Computing | Sending | Stolen | Idle | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Restart until ready | 32 | 7.6 | 9.9 | 18.9 | 37 | 14 | 4 | 45 | The last two had 17 and 20% stolen |
+| Drain of 2,550 keys | 32 | 8.4 | 12.4 | 13.7 | 20 | 20 | 6 | 54 | The last three had 9 to 31% stolen |
+| Join, until its last key | 32 | 21 | 43 | 190 | 20 | 19 | 6 | 56 | The last three were cut off later, and joined again |
+| A survivor has a killed replica's keys | 398 | 0.5 | 0.6 | 1.3 | 28 | 23 | 10 | 39 | The last had 40% stolen |
+| The same after a pause | 393 | 1.5 | 1.6 | 1.7 | 26 | 23 | 6 | 45 | No tail |
+| The same after a third | 260 | 28 | 30 | 33 | 41 | 30 | 6 | 23 | No tail: all take 40 to 46 keys a second |
+
+### What stands in the way
+
+1. **The successors of hot keys after the loss of a third.** The hottest key had 53% of the slowest writes, and three keys had 64%. Those writes spent most of their time in retries. In the first second, the machines of the slowest writes were 4% idle, and one emulator lost 56% of its time in that period.
+2. **Keys that move outside a drain or join decide the handoff p99.** Those 404 moves had 88% of the writes that the figure counts, so they are hot keys. The logs have 52 assignments of a dominant key, and 51 changes of weight. Keys of drains had 205 ms, like keys that did not move.
+3. **The ordinary tail is still `forward` and `stream_travel`** on machines with stolen time.
