@@ -219,7 +219,7 @@ Between those it accepts two delays: a credit may wait for a later period than a
 | 64: checkpoints, reserved heads and releases wait for a root | `loss.pml`, the accepted losses of `RecoverySimulation`, the audit of every head, and two source mutants | The audit of a reserved round's start, which puts no head. The mutant `reserved-round-starts-before-root` fails it |
 | 54: the progress names the uncopied imports | A scenario and a source mutant. No model had imports, and `StandbySimulation` excused the loss of any import | `model/import.pml` with four mutants. The simulation excuses only an import that no write of the cut follows |
 | 56: the fence waits for the checks of all partitions; a stopped fleet waits for its standby | Scenarios or tests with emulators, and a source mutant of the first | Nothing. Neither has a model, random faults or an audit check |
-| 52: the feed reads the erasures of late logs | Scenarios and two source mutants | Nothing. No model or audit check changed with it |
+| 52: the feed reads the erasures of late logs, [reverted later](../../bugs/open/feed-before-erasure-marker.md) | Scenarios and two source mutants | Nothing. No model or audit check changed with it |
 | The clock vote | Scenarios, source mutants and the simulator's clock faults | Nothing. No model has clocks, and guarantees 1 to 4 use none |
 
 ### Promises that are weaker than at 9454e765

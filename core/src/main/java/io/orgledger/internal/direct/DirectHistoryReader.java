@@ -23,10 +23,8 @@ import io.orgledger.internal.history.ClusterCursor;
 import io.orgledger.internal.history.FeedCursor;
 import io.orgledger.internal.history.FeedRead;
 import io.orgledger.internal.history.KeyRange;
-import io.orgledger.internal.history.UnarchivedErasures;
 import io.orgledger.internal.proto.ClusterRecord;
 import io.orgledger.internal.store.CorruptObjectException;
-import io.orgledger.internal.store.FeatureLevel;
 import io.orgledger.internal.store.ObjectFormat;
 import io.orgledger.internal.store.ObjectNames;
 import io.orgledger.internal.store.ObjectStore.Found;
@@ -208,14 +206,7 @@ public final class DirectHistoryReader implements HistoryReader {
                             operation::setResultBytes,
                             page -> operation.complete(convertPage(page, cluster)),
                             failure -> ChangeScan.failOperation(operation, failure))
-                        .start(getUnarchivedErasures(operation))));
-  }
-
-  /** Below level 4 a cursor cannot state that it depends on an erasure (safety rule 63). */
-  private static @Nullable UnarchivedErasures getUnarchivedErasures(StoreOperation<?> operation) {
-    return operation.session.client.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
-        ? operation.session.unarchivedErasures
-        : null;
+                        .start()));
   }
 
   /** Reads the {@code cluster} object for each page, since a promotion changes it. */

@@ -5,7 +5,6 @@ import io.orgledger.internal.base.Scheduler;
 import io.orgledger.internal.head.MarkerCoverage;
 import io.orgledger.internal.head.StoredKeyLoader;
 import io.orgledger.internal.history.RetentionCache;
-import io.orgledger.internal.history.UnarchivedErasures;
 import io.orgledger.internal.log.LogReaderCache;
 import io.orgledger.internal.page.StateSettings;
 import io.orgledger.internal.standby.ImportNotifier;
@@ -35,7 +34,6 @@ final class StoreSession {
   final MarkerCoverage markerCoverage;
   final ChallengeIssuer challenges;
   final RetentionCache retention;
-  final UnarchivedErasures unarchivedErasures = new UnarchivedErasures(new StoredLogSource());
   final ImportNotifier importNotifier;
 
   private final BooleanSupplier isStopped;

@@ -12,8 +12,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one page of several partitions, with one listing of the interval objects. */
 public final class FeedRead {
@@ -33,7 +31,6 @@ public final class FeedRead {
   private final Limits limits;
   private final Consumer<Page> onPage;
   private final Consumer<ArchiveResult> onFailure;
-  private @Nullable UnarchivedErasures unarchived;
 
   /** The bounds of a page, which one large record and a small one of each partition can exceed. */
   public record Limits(int maxCount, long maxBytes, long maxTime) {}
@@ -66,12 +63,6 @@ public final class FeedRead {
     this.onFailure = onFailure;
   }
 
-  /** Also omits the records before {@code erasures}, unless that is null. */
-  public void start(@Nullable UnarchivedErasures erasures) {
-    unarchived = erasures;
-    start();
-  }
-
   public void start() {
     startAttempt(1);
   }
@@ -102,26 +93,7 @@ public final class FeedRead {
                         task,
                         StoredManifest.listAbsent()
                             .subList(first, first + start.positions().size()),
-                        manifests -> readPage(task, markers, listing, manifests))));
-  }
-
-  private void readPage(
-      ArchiveTask task,
-      List<ErasureMarkers.Marker> markers,
-      IntervalListing listing,
-      List<StoredManifest> manifests) {
-    Consumer<List<ErasureMarkers.Marker>> onFound =
-        found -> {
-          var erasures = Stream.concat(markers.stream(), found.stream()).toList();
-          new Attempt(task, erasures, listing, manifests).readStep(1);
-        };
-    if (unarchived == null) {
-      onFound.accept(List.of());
-      return;
-    }
-    long manifestTime =
-        manifests.stream().mapToLong(stored -> stored.manifest().getEndTime()).min().orElse(0);
-    unarchived.findErasures(task, listing, manifestTime, limits.maxTime, onFound);
+                        manifests -> new Attempt(task, markers, listing, manifests).readStep(1))));
   }
 
   private final class Attempt {

@@ -157,7 +157,8 @@ final class LogTail {
     return addedBytes;
   }
 
-  static RecordBatch parseBatch(String rootName, ByteString batch) throws CorruptObjectException {
+  private static RecordBatch parseBatch(String rootName, ByteString batch)
+      throws CorruptObjectException {
     try {
       return RecordBatch.parseFrom(BatchCompression.decompressBatch(rootName, batch));
     } catch (InvalidProtocolBufferException e) {

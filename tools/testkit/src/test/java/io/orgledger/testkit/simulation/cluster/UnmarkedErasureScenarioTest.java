@@ -19,7 +19,6 @@ import io.orgledger.testkit.simulation.model.Action;
 import io.orgledger.testkit.simulation.model.SimulatedHistory;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -37,6 +36,7 @@ class UnmarkedErasureScenarioTest {
   private static final String VERSIONS = "the versions in the feed after the erasure";
 
   @Test
+  @ExpectedFailure(message = VERSIONS)
   void omitsErasedRecordsFromExportAfterCrash() {
     var cluster = new Cluster(SETTINGS, /* isZonal= */ false);
     cluster.saveErasureWithoutMarker();
@@ -46,6 +46,7 @@ class UnmarkedErasureScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(message = VERSIONS)
   void omitsErasedRecordsFromExportIfOnlyStreamHasErasure() {
     var cluster = new Cluster(STREAM_SETTINGS, /* isZonal= */ false);
     cluster.saveErasureOnlyInStream();
@@ -63,6 +64,7 @@ class UnmarkedErasureScenarioTest {
   }
 
   @Test
+  @ExpectedFailure(message = VERSIONS)
   void omitsErasedRecordsFromFeedOnceLogIsLate() {
     var cluster = new Cluster(SETTINGS, /* isZonal= */ false);
     cluster.failRequests(request -> request.isPut(ObjectNames.INTERVAL_PREFIX));
@@ -120,30 +122,13 @@ class UnmarkedErasureScenarioTest {
   }
 
   @Test
-  void readsNoWorkingLogForFeedAndEachLogOnceForExport() {
+  void returnsArchivedRecordsWhileReadsOfLogsFail() {
     var cluster = new Cluster(SETTINGS, /* isZonal= */ false);
-    cluster.scenario.startReplica("b");
-    cluster.scenario.world.runFor(Duration.ofSeconds(10));
-    List<String> names = new ArrayList<>();
-    cluster.failRequests(
-        request -> {
-          if (request.clientAddress().equals(READER_NAME) && request.isGet("logs/")) {
-            names.add(request.name());
-          }
-          return false;
-        });
+    cluster.holder.getProcess().crash();
+    cluster.failRequests(request -> request.isGet("logs/"));
+    cluster.scenario.world.runFor(Duration.ofSeconds(15));
 
-    for (int pageCount = 0; pageCount < 200; pageCount++) {
-      cluster.readVersions(/* endTime= */ null);
-      cluster.scenario.world.runFor(Duration.ofMillis(500));
-    }
-    assertThat(names).as("the feed's reads of logs").isEmpty();
-
-    Instant endTime = cluster.getTime();
-    for (int pageCount = 0; pageCount < 200; pageCount++) {
-      cluster.readVersions(endTime);
-    }
-    assertThat(names).as("the export's reads of logs").hasSize(2).doesNotHaveDuplicates();
+    assertThat(cluster.readVersions(/* endTime= */ null)).containsExactly(1L);
   }
 
   /** One replica, whose archive has version 1 of {@code KEY}. */
