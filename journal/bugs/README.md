@@ -8,6 +8,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 - [A step of a clock delays jobs (open)](open/clock-step-delays-jobs.md)
 - [The absent receiver of a refunded transfer is listed (open)](open/refunded-receiver-is-listed.md)
 - [The feed's partitions differ from those of the other commands (open)](open/feed-partitions-differ.md)
+- [Slow interval puts refuse a joiner while the standby is unreachable (open)](open/slow-intervals-refuse-joiner.md)
 - [The feed returns erased content before the erasure's marker (open)](open/feed-before-erasure-marker.md)
 - [A disputed time ran jobs early, and reached invoices and webhooks](open/brief-clock-jump-runs-jobs.md)
 - [A deleted stream segment lost saved writes silently](open/deleted-segment.md)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.orgledger.api.Replica;
 import io.orgledger.emulator.admin.FaultRule;
+import io.orgledger.emulator.admin.RequestType;
 import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.base.Metrics;
 import io.orgledger.internal.bucket.Bucket;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class ReplacedPrimaryTest {
   private static final String START_FAILURE = "failure of the start in the replaced primary";
+  private static final String JOIN_FAILURE = "failure of the join of a running fleet";
   private static final String WRITE_STATUS = "status of a write in the replaced primary";
   private static final FaultRule OUTAGE = FaultRule.of(FaultRule.Action.ERROR);
 
@@ -79,6 +81,30 @@ class ReplacedPrimaryTest {
       joiner.start();
 
       assertThat(primary.postEvent("acme", "event", 1, Instant.now())).isEqualTo("saved");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = JOIN_FAILURE)
+  void joinsRunningFleetWhoseIntervalPutsTimeOut() throws Exception {
+    primary.startReplica();
+    seedStandby();
+    standby.emulator.createAdminClient().addFault(OUTAGE);
+    primary
+        .emulator
+        .createAdminClient()
+        .addFault(
+            FaultRule.ofDelay(Duration.ofSeconds(5))
+                .withMethod(RequestType.PUT)
+                .withNamePattern("changes/"));
+
+    try (Replica joiner =
+        Replica.newBuilder()
+            .setName("b")
+            .setStore(primary.getLocation())
+            .addApplication(Ledger.newApplication(WebhookHandler.UNCONFIGURED))
+            .build()) {
+      assertThat(catchThrowable(joiner::start)).as(JOIN_FAILURE).isNull();
     }
   }
 
