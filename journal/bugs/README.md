@@ -500,6 +500,7 @@ Each file has one bug: its symptom, its cause, and its fix and test or the reaso
 
 - [A read of a key's records returned an empty page](fixed/state/read-returns-empty-page.md)
 - [The sweeps missed a promoted standby's inbox, and some unsaved large records](fixed/state/sweep-misses-inbox-and-unsaved-record.md)
+- [A sweep deleted a file that the manifest's copy still referenced](fixed/state/sweep-precedes-manifest-copy.md)
 - [A change record of over 1 MB whose puts failed stopped all erasures (A28)](fixed/state/failing-large-record-stops-closed-time.md)
 - [Each step of an ingest read large sections again](fixed/state/ingest-rereads-large-sections.md)
 - [A delayed put of a sealed log's object blocked all later erasures](fixed/state/delayed-sealed-object-blocks-erasures.md)

@@ -22,3 +22,4 @@ At 1856b533, none of 20,000 fresh seeds from 135000000 failed. At 01cdac0d, none
 | 741004764 | 3774cb8a | With a cache of 1 KB, each job of one key took about 27 page reads and a checkpoint, and the check allows 250 ms for each. With a longer timeout, at 01cdac0d, the key saves one to two jobs a second until all are done, and every check passes. It resembles [this limit](tiny-budget-misses-job-deadline.md) | Open: slow only on tiny pages, so the jobs are unchanged |
 | `PromotionScenarioTest`, `-DstandbySeed=34` | f2113960 | A standby was far behind, and the promotion exceeded the check's 5 minutes. With a longer timeout it ends after 582 s, and every check passes. The other seeds up to 48 pass | Open: slow, and not traced further |
 | 763007913 | 25fa25c9 | [Polls that were 1 s apart missed a late quarantine entry](poll-misses-latest-quarantine-entry.md) | Open |
+| 905016664 | 06e63586 | [A sweep deleted a file that the manifest's copy still referenced](../fixed/state/sweep-precedes-manifest-copy.md) | Fixed |

@@ -190,7 +190,7 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
   }
 
   /**
-   * Passes on the files that neither this version nor a later one can reference.
+   * Passes on the files that neither this version, its copy nor a later one can reference.
    *
    * @param listedNames the partition's objects, listed before this version was read
    */
@@ -216,7 +216,27 @@ record StoredManifest(int partition, HistoryManifest manifest, @Nullable String 
                   files.forEach(file -> garbage.remove(getObjectName(file.getName())));
                   onRead.accept(true);
                 }),
-        unused -> callback.accept(List.copyOf(garbage)));
+        unused -> excludeFilesOfCopy(task, List.copyOf(garbage), callback));
+  }
+
+  /** The copy references what this version has dropped until it has this version (rule 51). */
+  private void excludeFilesOfCopy(
+      ArchiveTask task, List<String> garbage, ArchiveTask.Callback<List<String>> callback) {
+    Set<String> droppedNames =
+        Set.copyOf(manifest.getDroppedNamesList().stream().map(this::getObjectName).toList());
+    List<String> otherNames =
+        garbage.stream().filter(name -> !droppedNames.contains(name)).toList();
+    if (!manifest.getHasCopy() || otherNames.size() == garbage.size()) {
+      task.invoke(callback, garbage);
+      return;
+    }
+    new ManifestCopy(task.store, partition)
+        .readSequence(
+            sequence -> {
+              // An absent or damaged copy references nothing.
+              boolean isCopyBehind = sequence >= 0 && sequence < manifest.getSequence();
+              task.invoke(callback, isCopyBehind ? otherNames : garbage);
+            });
   }
 
   /** An object that is no file or catalog counts as an upload of the next version. */

@@ -8,6 +8,7 @@ import io.orgledger.harness.ExpectedFailure;
 import io.orgledger.internal.history.HistoryNames;
 import io.orgledger.internal.history.HistorySettings;
 import io.orgledger.internal.proto.ClusterRecord;
+import io.orgledger.internal.proto.HistoryManifest;
 import io.orgledger.internal.proto.Request;
 import io.orgledger.internal.proto.StandbyOrigin;
 import io.orgledger.internal.store.FeatureLevel;
@@ -20,6 +21,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Objects of the history that a delayed put stores after their deletion. */
@@ -120,6 +124,51 @@ class ArchiveSweepScenarioTest {
     assertThat(objects.keySet())
         .as("files that no manifest references")
         .doesNotContainAnyElementsOf(mergedFiles.keySet());
+  }
+
+  @Test
+  void keepsDroppedFilesUntilManifestCopyIsStored() {
+    var scenario =
+        new Scenario(ClusterSettings.DEFAULT.withHistory(ArchiveScenarioTest.SMALL_FILES));
+    scenario.world.getFeatureLevels().setLevel(FeatureLevel.LATEST);
+    SimulatedReplica holder = scenario.startReplica("a");
+    scenario.saveWrites(holder, 1);
+    scenario.saveWrite(
+        holder,
+        scenario.cluster.createWrite(KEY, Action.Kind.ERASE, 0, 0, /* timestamped= */ false));
+    scenario.world.waitUntil(
+        () -> scenario.cluster.getErasures().findPendingErasure(List.of(KEY)) == null,
+        ERASURE_TIMEOUT);
+    Supplier<HistoryManifest> manifest = () -> scenario.audit.getArchive().getManifest(PARTITION);
+    long erasureSequence = manifest.get().getSequence();
+    BooleanSupplier hasMerged =
+        () ->
+            manifest.get().getSequence() > erasureSequence
+                && manifest.get().getDroppedNamesCount() > 0;
+    var isCopyFailing = new AtomicBoolean(true);
+    scenario.store.addRule(
+        put ->
+            put.isPut(HistoryNames.getManifestCopyName(PARTITION))
+                && hasMerged.getAsBoolean()
+                && isCopyFailing.get(),
+        StoreFault.TIME_OUT,
+        Duration.ZERO);
+    for (int count = 0; count < 10 && !hasMerged.getAsBoolean(); count++) {
+      scenario.saveWrites(holder, 1);
+      scenario.world.runFor(Duration.ofSeconds(5));
+    }
+    List<String> droppedNames =
+        manifest.get().getDroppedNamesList().stream()
+            .map(name -> HistoryNames.getPartitionPrefix(PARTITION) + name)
+            .toList();
+    assertThat(droppedNames).isNotEmpty();
+
+    scenario.world.runFor(FIRST_SWEEP_DELAY);
+    assertThat(scenario.store.getObjects().keySet()).containsAll(droppedNames);
+
+    isCopyFailing.set(false);
+    scenario.world.runFor(FIRST_SWEEP_DELAY);
+    assertThat(scenario.store.getObjects().keySet()).doesNotContainAnyElementsOf(droppedNames);
   }
 
   private SimulatedCluster.ClientWrite createLargeWrite() {
