@@ -6,7 +6,7 @@ The journal records why the system is as it is: each problem, the options with t
 | Directory | Contents |
 | --- | --- |
 | [decisions/](decisions) | One file for each design decision, by area. The index follows |
-| [measurements/](measurements) | Profiles and benchmark runs: [where the time goes](measurements/where-the-time-goes.md), [the baseline](measurements/baseline.md), [CPU for each write](measurements/throughput.md) and [after 0.3.0](measurements/write-cpu.md), [saturated logs](measurements/saturated-logs.md), [batches in 0.4.0](measurements/batch-cpu.md), [400 replicas](measurements/scale.md) and [up to 1,000 simulated ones](measurements/simulated-scale.md), [the fleet benchmark](measurements/fleet-benchmark.md), [features](measurements/features.md), [the cost of correctness fixes](measurements/cost-of-correctness-fixes.md), [every run of releases 0.1.0 and 0.2.0](measurements/releases-0.1-and-0.2.md) with charts of [one machine](measurements/one-machine-latency.png) and [the reference scale](measurements/reference-latency.png), [the runs of release 0.3.0](measurements/release-0.3.md), also [on separate machines](measurements/separate-machines-0.3.md) |
+| [measurements/](measurements) | Profiles and benchmark runs: [where the time goes](measurements/where-the-time-goes.md), [the baseline](measurements/baseline.md), [CPU for each write](measurements/throughput.md) and [after 0.3.0](measurements/write-cpu.md), [saturated logs](measurements/saturated-logs.md), [batches in 0.4.0](measurements/batch-cpu.md), [400 replicas](measurements/scale.md) and [up to 1,000 simulated ones](measurements/simulated-scale.md), [the fleet benchmark](measurements/fleet-benchmark.md), [features](measurements/features.md), [the cost of correctness fixes](measurements/cost-of-correctness-fixes.md), [every run of releases 0.1.0 and 0.2.0](measurements/releases-0.1-and-0.2.md) with charts of [one machine](measurements/one-machine-latency.png) and [the reference scale](measurements/reference-latency.png), [the runs of release 0.3.0](measurements/release-0.3.md), also [on separate machines](measurements/separate-machines-0.3.md), and those of 0.4.0 [on separate machines](measurements/separate-machines-0.4.md) and in [its final check](measurements/final-check-0.4.md) |
 | [bugs/open/](bugs/open) | Analyses of [known issues](../docs/known-issues.md) and of limits without a fix. A known issue that remains from a partial fix is described in that fix's file |
 | [bugs/fixed/](bugs/fixed) | One file for each fixed bug, by area: its symptom, cause, fix and test. [bugs/README.md](bugs/README.md) indexes both directories |
 
